@@ -449,8 +449,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2183](N2183-laser-knobs-were-refused.md) | 2 | fixed |
 | N2184 | 3 | open |
 | [N2220](N2220-advice-misses-a-jump-where-few-hits-index.md) | 1 | open |
-| [N2221](N2221-trouble-that-goes-on-is-said-to-have-passed.md) | 2 | open |
-| N2222 | 3 | open |
+| [N2221](N2221-trouble-that-goes-on-is-said-to-have-passed.md) | 2 | fixed |
+| N2222 | 3 | fixed |
 | N2223 | 3 | open |
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |

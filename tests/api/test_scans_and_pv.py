@@ -108,6 +108,11 @@ def test_a_trigger_fails_on_a_stale_yield_unless_it_is_after_hits(hutch):
     assert str(verdicts.read()["beamloop_yield"]["value"]) == "nan"
 
 
+def test_the_pv_has_no_alarm_for_trouble_that_has_passed():
+    warned = [fields_of(make_result(warnings=(f"{condition}: text",))) for condition in ("ice", "earlier")]
+    assert [(fields["alarm"]["severity"], len(fields["warnings"])) for fields in warned] == [(1, 1), (0, 1)]
+
+
 def test_the_pv_is_invalid_while_its_yield_is_stale():
     fresh, stale = fields_of(make_result()), fields_of(with_stale_yield(make_result()))
     assert [(it["alarm"]["severity"], it["stale"]) for it in (fresh, stale)] == [(0, False), (3, True)]

@@ -151,6 +151,20 @@ def test_a_rare_fault_has_not_passed_just_because_the_last_seconds_lack_it(monke
     assert list(warnings(records, frames=60_000, closed=False)) == ["detector"]
 
 
+def test_seconds_without_beam_do_not_show_that_the_jet_is_back():
+    records = frame_records(np.arange(30_000), hit=False)
+    spoil(records.rows[10_000:], "jet off")
+    spoil(records.rows[20_000:], "beam off")
+    warned = warnings(records, frames=30_000, closed=False)
+    assert sorted(warned) == ["beam off", "jet off"] and "with beam" in warned["jet off"]
+
+
+def test_a_share_that_dips_below_the_level_of_a_warning_has_not_passed():
+    records = frame_records(np.arange(30_000), hit=False)
+    records.rows["n_dark_modules"][:25_000:70] = records.rows["n_dark_modules"][25_000::130] = 1
+    assert list(warnings(records, frames=30_000, closed=False)) == ["detector"]
+
+
 def test_rows_of_another_reduction_are_warned_of():
     records = frame_records(FRAMES)
     records.rows["reduction"][::4] = 1

@@ -14,7 +14,7 @@ import msgspec
 from beamloop.api.client.client import Client
 from beamloop.api.wording.wording import METRIC_NAMES, headline, intervals, yield_is_stale
 from beamloop.errors import InputError, require
-from beamloop.model.results import Interval, Result, SoFar
+from beamloop.model.results import EARLIER, Interval, Result, SoFar
 
 _MINOR, _INVALID = 1, 3  # Alarm severities.
 
@@ -52,11 +52,12 @@ def fields_of(result: Result) -> dict[str, Any]:
     edge, remote, verdict, words = result.edge, result.remote, result.verdict, headline(result)
     knobs = {knob: value for knob, value in result.setting.items() if not isinstance(value, str)}
     stale = "stale" if edge.stale else "yield is stale: no hit is being indexed" * yield_is_stale(result)
-    severity = _INVALID if stale else _MINOR if result.warnings else 0
+    ongoing = [warning for warning in result.warnings if not warning.startswith(f"{EARLIER}:")]
+    severity = _INVALID if stale else _MINOR if ongoing else 0
     seconds, nanoseconds = divmod(time.time_ns(), 10**9)
     return {
         "value": result.figures.yield_.value if result.figures.yield_ else math.nan,
-        "alarm": {"severity": severity, "message": stale or "; ".join(result.warnings)},
+        "alarm": {"severity": severity, "message": stale or "; ".join(ongoing)},
         "timeStamp": {"secondsPastEpoch": seconds, "nanoseconds": nanoseconds},
         **{name: result[name] for name in ("version", "epoch", "run", "kind", "state")},
         **{name: edge[name] for name in ("missing", "hits", "age_s")},

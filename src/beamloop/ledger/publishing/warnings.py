@@ -23,6 +23,8 @@ RECENT_WINDOWS = 4
 # A finding that is rare may be absent from the recent windows by chance. It has passed only once it is absent from a
 # time in which the epoch has on average had so many frames with it.
 TELLING_FRAMES = 16
+# A share near the level of a warning crosses it by chance. So trouble has passed only when it is this many times lower.
+PASSED_MARGIN = 3
 OTHER_RATE = 1.25  # A frame rate that is off by this factor is pointed out.
 PIXELS_LATE_S = 5.0
 _PIXELS_ADVICE = "`beamloop status` names the bottleneck."
@@ -137,51 +139,67 @@ def _on_screening(epoch_entries: EpochEntries) -> Iterator[str]:
 
 def _on_finding(epoch_entries: EpochEntries, finding: Finding) -> list[str]:
     counts = epoch_entries.marked(finding << FINDINGS_SHIFT)
-    of_epoch = _warnings_of_last(len(counts), epoch_entries, finding)
+    of_epoch = _warnings_in(slice(0, len(counts)), epoch_entries, finding)
     if epoch_entries.epoch.end_frame is not None or len(counts) <= RECENT_WINDOWS:
         return of_epoch
-    if lately := _warnings_of_last(RECENT_WINDOWS, epoch_entries, finding):
-        return [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
+    # Frames without beam are not screened, so they cannot show that the trouble has passed.
+    end = _windows_until_beam_ended(epoch_entries)
+    if lately := _warnings_in(_last(RECENT_WINDOWS, end), epoch_entries, finding):
+        when = "in the last few seconds" if end == len(counts) else "in the last few seconds with beam"
+        return [warning.replace(": ", f": {when}, ", 1) for warning in lately]
     if not of_epoch:
         return []
     frames = int(counts.sum())
-    telling_windows = math.ceil(TELLING_FRAMES * len(counts) / frames)
-    if finding != Finding.NO_JET and _warnings_of_last(
-        max(telling_windows, RECENT_WINDOWS), epoch_entries, finding
-    ):
+    telling = 0 if finding == Finding.NO_JET else math.ceil(TELLING_FRAMES * end / frames)
+    if _warnings_in(_last(max(telling, RECENT_WINDOWS), end), epoch_entries, finding, times=PASSED_MARGIN):
         return of_epoch
     return [_earlier(_PASSED[finding].format(frames=frames, seconds=frames / epoch_entries.rate_hz))]
 
 
-def _warnings_of_last(windows: int, epoch_entries: EpochEntries, finding: Finding) -> list[str]:
-    """What screening warns of, if only so many of the newest windows are looked at."""
-    counts, rejected = (
-        epoch_entries.marked(each << FINDINGS_SHIFT) for each in (finding, Finding.NOT_A_CRYSTAL)
+def _windows_until_beam_ended(epoch_entries: EpochEntries) -> int:
+    """The number of windows up to the newest one that has a frame with beam, or of all if none has."""
+    if _present_sum(epoch_entries, "no_beam"):
+        slices = epoch_entries.slices
+        if len(with_beam := np.flatnonzero(slices["included"] > slices["no_beam"])):
+            return int(with_beam[-1]) // epoch_entries.grid.window_slices + 1
+    return len(epoch_entries.notes)
+
+
+def _last(windows: int, end: int) -> slice:
+    return slice(max(0, end - windows), end)
+
+
+def _warnings_in(windows: slice, epoch_entries: EpochEntries, finding: Finding, times: int = 1) -> list[str]:
+    """What screening would warn of in these windows, if `times` as many of their frames had the finding."""
+    found, rejected = (
+        int(epoch_entries.marked(each << FINDINGS_SHIFT)[windows].sum())
+        for each in (finding, Finding.NOT_A_CRYSTAL)
     )
-    first = max(0, len(counts) - windows)
     frames, hits, recovered = (
-        _sum_from(first, epoch_entries, name) for name in ("included", "hits", "recovered")
+        _sum_in(windows, epoch_entries, name) for name in ("included", "hits", "recovered")
     )
     # Near misses are among the rejected frames, but were not screened.
-    near_misses = int(epoch_entries.notes["near_misses"][first:, :2].sum())
+    near_misses = int(epoch_entries.notes["near_misses"][windows, :2].sum())
     return warnings_for(
-        {finding: int(counts[first:].sum())},
+        {finding: times * found},
         frames,
-        hits - recovered + int(rejected[first:].sum()) - near_misses,
+        hits - recovered + rejected - near_misses,
         jet_unknown=2 * epoch_entries.findings.jet_unknown > epoch_entries.totals["no_jet"],
     )
 
 
-def _sum_from(first_window: int, epoch_entries: EpochEntries, name: str) -> int:
-    if first_window == 0:
+def _sum_in(windows: slice, epoch_entries: EpochEntries, name: str) -> int:
+    if windows == slice(0, len(epoch_entries.notes)):
         return epoch_entries.totals[name]
-    return int(epoch_entries.slices[name][first_window * epoch_entries.grid.window_slices :].sum())
+    width = epoch_entries.grid.window_slices
+    return int(epoch_entries.slices[name][windows.start * width : windows.stop * width].sum())
 
 
 def _present_sum(epoch_entries: EpochEntries, name: str) -> int:
     """A count over the recent windows of an open epoch, or over all of a closed one."""
+    end = len(epoch_entries.notes)
     is_open = epoch_entries.epoch.end_frame is None
-    return _sum_from(max(0, len(epoch_entries.notes) - RECENT_WINDOWS) if is_open else 0, epoch_entries, name)
+    return _sum_in(_last(RECENT_WINDOWS if is_open else end, end), epoch_entries, name)
 
 
 def _earlier(sentence: str) -> str:
