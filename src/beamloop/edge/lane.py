@@ -1,7 +1,7 @@
 """The sender library: one detector lane, which gets each frame saved twice or says that it could not.
 
     async with Lane(host, cluster.nodes("edge"), number=0, window_s=5.0, on_saved=...) as lane:
-        lane.offer(run, info, pixels)
+        lane.offer(run, info, Loan(pixels))
         await lane.flush()
 
 It reduces frames where they lie, on threads of its own, and sends only their records. Until it has the edge nodes'
@@ -24,6 +24,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.edge.loans import Loan
 from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
@@ -176,7 +177,7 @@ class Lane:
         self,
         run: int,
         info: Table,
-        pixels: Pixels | Callable[[], Pixels],
+        pixels: Loan | Pixels | Callable[[], Pixels],
         *,
         tags: npt.ArrayLike | None = None,
         jungfrau_settings: tuple[int, ...] = (),
@@ -184,27 +185,24 @@ class Lane:
     ) -> None:
         """Queue frames that are saved or lost together. Never waits for room: when the buffer is full, some are lost.
 
-        `info` is a `FRAME_INFO` row for each frame. It is copied. The pixels may not change until the block is
-        settled. A function in place of pixels is called on another thread, each time that they are needed.
+        `info` is a `FRAME_INFO` row for each frame. It is copied. Pixels that are not a `Loan` are hashed twice, and
+        may not change until the block is settled. A function is called on another thread whenever they are needed.
         `tags` has, for each frame, the place of its tag among the cluster file's `names`.
         `jungfrau_settings` has the modules' `detSpec3`. The frames are lost unless their calibration fits them all.
         `taken_after` is for a source that counts frames only as they arrive: the earliest that these can have been
         captured, by the host's `now`. They are stored as hits if any settings since then make them hits.
         """
-        if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
-            raise InputError(
-                f"`info` must be an array of 1 to {MAX_FRAMES_A_BLOCK} FRAME_INFO rows, one a frame."
-            )
-        ticket = next(self._tickets)
-        block = Block(ticket, run, info.copy(), pixels, 0, self._host.now(), offered_info=info)
-        block.jungfrau_settings = tuple(map(int, jungfrau_settings))
-        block.taken_after = taken_after
-        if tags is not None:
-            block.tags = pack_tags(tags, len(info))
-        if not callable(pixels):
-            block.size_bytes = pack(ticket, run, info, pixels).size_bytes
-            block.fingerprint = quick_fingerprint(pixels, block.size_bytes)
-            self._outbox.frame_bytes = block.size_bytes // len(info)
+        loan = None
+        if isinstance(pixels, Loan):
+            loan, pixels = pixels, pixels.pixels
+            loan.begin()
+        try:
+            block = self._new_block(run, info, pixels, loan, tags)
+        except Exception:
+            if loan:
+                loan.end()
+            raise
+        block.jungfrau_settings, block.taken_after = tuple(map(int, jungfrau_settings)), taken_after
         if self._closed:
             self._lose(block, _CLOSED)
             return
@@ -216,6 +214,28 @@ class Lane:
         self._age_out()
         self._offered.set()
         self._hand_out()
+
+    def _new_block(
+        self,
+        run: int,
+        info: Table,
+        pixels: Pixels | Callable[[], Pixels],
+        loan: Loan | None,
+        tags: npt.ArrayLike | None,
+    ) -> Block:
+        if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
+            raise InputError(
+                f"`info` must be an array of 1 to {MAX_FRAMES_A_BLOCK} FRAME_INFO rows, one a frame."
+            )
+        ticket = next(self._tickets)
+        block = Block(ticket, run, info.copy(), pixels, 0, self._host.now(), offered_info=info, loan=loan)
+        if tags is not None:
+            block.tags = pack_tags(tags, len(info))
+        if not callable(pixels):
+            block.size_bytes = pack(ticket, run, info, pixels).size_bytes
+            block.fingerprint = b"" if loan else quick_fingerprint(pixels, block.size_bytes)
+            self._outbox.frame_bytes = block.size_bytes // len(info)
+        return block
 
     def release(self) -> bool:
         """Free the memory of a block that a node has synced once. Returns False if there is none."""
@@ -359,8 +379,8 @@ class Lane:
         self._outbox.reduced(block, record, self._host.now())
         if block.content is record and first_time:
             self._rows.add(block, record)
-            if self._on_reduced:
-                self._on_reduced(block.run, block.reported_info)
+            if self._on_reduced or block.loan:
+                self._tell_reduced(block)
             elif callable(pixels) and not self._held.roomy and self._ownership.owns_little(pixels):
                 self._held.readers[block.ticket] = pixels
 
@@ -483,11 +503,14 @@ class Lane:
             return None
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
-                if callable(content):
+                if callable(content) and block.loan:
+                    pixels, before = await self._host.compute(content), b""
+                elif callable(content):
                     pixels, before = await self._host.compute(partial(read_with_fingerprint, content))
                 else:
                     pixels, before = content, b""
             packed = sealed(pack(block.ticket, block.run, block.info, pixels))
+            broken = block.loan_is_broken
             message = replace(
                 packed.message,
                 may_return=True,
@@ -507,7 +530,8 @@ class Lane:
             block.content, Packed
         ):  # Another node has returned it, so its pixels may be in use again.
             return block.content
-        if (before := block.fingerprint or before) and quick_fingerprint(pixels, packed.size_bytes) != before:
+        before = block.fingerprint or before
+        if broken or (before and quick_fingerprint(pixels, packed.size_bytes) != before):
             self._give_up(block, _OVERWRITTEN)
         self._age_out()
         if block.ticket not in self._held.unreduced:
@@ -551,6 +575,7 @@ class Lane:
         for ticket in answers.saved:
             if block := self._outbox.saved(channel, ticket, now):
                 self._rows.discard(ticket)
+                block.end_loan()
                 self._on_saved(block.run, block.reported_info)
                 self._settled.set()
         if any(ticket in self._held.unreduced for ticket in answers.changed):
@@ -571,6 +596,7 @@ class Lane:
         self._hand_out()
 
     def _tell_reduced(self, block: Block) -> None:
+        block.end_loan()
         if self._on_reduced:
             self._on_reduced(block.run, block.reported_info)
 
@@ -595,5 +621,6 @@ class Lane:
             self._lose(block, reason)
 
     def _lose(self, block: Block, reason: str) -> None:
+        block.end_loan()
         self._on_lost(block.run, block.reported_info, reason)
         self._settled.set()

@@ -16,6 +16,7 @@ from beamloop.api.client.client import Client, connect
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
+from beamloop.edge.loans import Loan
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.ledger.advisor import FIRST_SAMPLE, FULL_SAMPLE
 from beamloop.model.results import Advice, Result
@@ -68,7 +69,7 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
                 info, pixels = block
                 sent = int(info["frame"][-1]) + 1
                 series = replace(series, captured=sent)
-                lane.offer(run, info, pixels, jungfrau_settings=settings)
+                lane.offer(run, info, Loan(pixels), jungfrau_settings=settings)
                 progress(f"Sent {sent:,} of {total:,} frames")
                 await lane.flush(_BLOCKS_IN_FLIGHT)
                 block = await anext(blocks, None)

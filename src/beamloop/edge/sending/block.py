@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from beamloop.edge.loans import Loan
 from beamloop.edge.packing import Packed, Pixels
 from beamloop.model.records import Table
 
@@ -18,6 +19,7 @@ class Block:
     size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
     offered_at: float
     fingerprint: bytes = b""  # Of the pixels when they were offered, or first reduced.
+    loan: Loan | None = None  # If the pixels are lent. They then need no fingerprint.
     tags: bytes = b""  # None, or one for each frame.
     queued_at: float = 0.0  # Since when it could have been sent.
     record_bytes: int = 0  # 0 until it has been reduced.
@@ -34,6 +36,15 @@ class Block:
     deferred_s: float = (
         0.0  # How long it waited for word of its settings. `offered_at` is then the end of that.
     )
+
+    def end_loan(self) -> None:
+        if self.loan:
+            self.loan.end()
+
+    @property
+    def loan_is_broken(self) -> bool:
+        """Whether the sender says that lent pixels have been written to."""
+        return bool(self.loan and self.loan.intact and not self.loan.intact())
 
     def age_s(self, now: float) -> float:
         """Since the sender offered it."""

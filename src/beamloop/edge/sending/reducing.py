@@ -103,6 +103,8 @@ def _read(block: Block) -> _Read:
         return _Read(block, content, block.size_bytes, block.fingerprint)
     pixels = content()
     raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
+    if block.loan:
+        return _Read(block, pixels, raw_bytes, b"")
     return _Read(block, pixels, raw_bytes, block.fingerprint or fingerprint(pixels), _glances(pixels))
 
 
@@ -114,6 +116,8 @@ def _glances(pixels: Any) -> list[_Glance]:
 
 def _is_replaced(read: _Read, seen: Counter[_Glance]) -> bool:
     """Frames that look as they did, each in a buffer of its own, need not be hashed before `_finish`."""
+    if read.block.loan:
+        return False
     if read.glances and all(seen[it] == 1 for it in read.glances) and _glances(read.pixels) == read.glances:
         return False
     return callable(read.block.content) and fingerprint(read.pixels) != read.fingerprint
@@ -141,7 +145,7 @@ def _read_again(reducer: Any, read: _Read) -> Reduced:
 def _finish(reducer: Any, read: _Read, pieces: list[Records] | None) -> Reduced:
     require_fit(reducer, read.block.jungfrau_settings)
     pieces = pieces or reduce_block(reducer, read.block.run, read.block.info, read.pixels)
-    if fingerprint(read.pixels) != read.fingerprint:
+    if read.block.loan_is_broken if read.block.loan else fingerprint(read.pixels) != read.fingerprint:
         raise Overwritten
     record = pack_records(read.block.ticket, reducer.digest, pieces)
     if getattr(reducer, "has_doubts", False) and not all(

@@ -14,6 +14,7 @@ import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.edge.lane import Lane
+from beamloop.edge.loans import Loan
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, MAX_FRAMES_A_BLOCK
 from beamloop.model.records import Table
 from beamloop.net.calls import Caller, keep_trying
@@ -130,7 +131,7 @@ class SimulatedLane:
                 self._lane.offer(
                     self._runs[series[first]],
                     info[block],
-                    _TornOnce(pixels) if torn[first] else pixels,
+                    Loan(_TornOnce(pixels) if torn[first] else pixels),
                     tags=due["tag"][block] if self._truth.scenario.tags.by == "sender" else None,
                 )
 
