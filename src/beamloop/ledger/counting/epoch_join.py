@@ -18,7 +18,7 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.columns import Columns
 from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedEntries
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
-from beamloop.ledger.counting.frame_classifier import FrameClassifier, may_lack_beam
+from beamloop.ledger.counting.frame_classifier import FrameClassifier, may_be_dark
 from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, PageCache
 from beamloop.ledger.counting.recent_rings import RecentRings
 from beamloop.ledger.counting.strays import Strays
@@ -355,7 +355,7 @@ class EpochJoin:
                 page, places, records, origins, marks, epoch_entries.epoch, news
             )
             if (no_jet := marks & Mark.NO_JET.value != 0).any():
-                epoch_entries.note_dark(number, places[no_jet & (news != 0) & may_lack_beam(records.rows)])
+                epoch_entries.note_dark(number, places[no_jet & (news != 0) & may_be_dark(records.rows)])
             self._note_energies(epoch_entries, records.rows["photon_ev"])
             epoch_entries.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
             if (key := (epoch_entries.epoch.number, number)) in self.vectors or not self._is_history(
