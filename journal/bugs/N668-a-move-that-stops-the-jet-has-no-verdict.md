@@ -32,7 +32,7 @@ Without a monitor no rule can call it, since a closed shutter gives the same fra
 **Its test.** `test_with_a_monitor_a_move_that_stops_the_jet_is_worse_on_any_background` and `test_a_stay_without_jet_is_told_what_was_seen_when_the_move_cannot_be_blamed` replace the expected failure, which asked for "worse" without a monitor.
 On real processes at 100 Hz with empty frames, the headline came 1.8 s after the command. With a monitor, "Worse: no jet" followed at 5.2 s. Both stood after the ledger was killed and restarted.
 
-**Its cost.** A monitor that reads above 0 behind a closed shutter now makes that shutter a stopped jet, so the manual asks for 0 then. The counts are a new field of a stay's evidence, since an older ledger could not read a longer `Stoppage`.
+**Its cost.** A monitor that read above 0 before a closed shutter made that shutter a stopped jet, so trusting the monitor was [undone](N2140-a-monitor-before-the-shutter.md). The counts are a new field of a stay's evidence, since an older ledger could not read a longer `Stoppage`.
 
 **What one move cannot show.** In vacuum a missed jet may give dark frames, like a shutter, and then stays undecided. A clog that begins well into a stay withdraws "Better" and lowers
 the setting's rank, but one spell of it is not called "Worse": it gives the frames of `test_dropouts_that_come_by_chance_are_seldom_put_down_to_a_move`. A trial counts both against the setting.

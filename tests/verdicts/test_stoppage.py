@@ -82,10 +82,15 @@ def test_a_pedestal_that_is_too_high_is_not_taken_for_beam(drift, flags):
     assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
 
 
-@pytest.mark.parametrize("air", [0.05, 0.0])
-def test_with_a_monitor_a_move_that_stops_the_jet_is_worse_on_any_background(air):
-    verdict = folded(RUNS * 12, GONE * 12, air=air, monitor=1.0)[1]
-    assert (verdict.hit_rate, verdict.headline) == ("worse", "Worse: no jet")
+@pytest.mark.parametrize("air", [0.5, 0.05, 0.0])
+def test_a_shutter_behind_the_monitor_that_closes_at_a_move_is_no_stopped_jet(air):
+    verdict = folded(RUNS * 12, SHUT * 12, air=air, monitor=1.0)[1]
+    assert (verdict.hit_rate, verdict.yield_) == ("undecided", "undecided")
+    assert verdict.headline == "No hits since the move: no jet, or no beam"
+
+
+def test_with_a_monitor_a_jet_that_stops_in_frames_that_show_beam_is_worse():
+    assert folded(RUNS * 12, GONE * 12, monitor=1.0)[1].headline == "Worse: no jet"
 
 
 @pytest.mark.parametrize(

@@ -41,15 +41,13 @@ def distance_of(epoch: Epoch) -> float | None:
 
 
 def may_be_dark(rows: Table) -> Table:
-    """Which frames have no more background than an error of the pedestal could give behind a closed shutter."""
+    """Which frames have no more background than an error of the pedestal could give behind a closed shutter.
+
+    A beam monitor above 0 does not rule that out, since the shutter may lie between the monitor and the sample.
+    """
     return np.asarray(
         ~(rows["background"] > DRIFT_PHOTONS) | (rows["flags"] & RowFlag.MODULE_DRIFT.value != 0)
     )
-
-
-def may_lack_beam(rows: Table) -> Table:
-    """In which frames neither a monitor nor the background shows beam."""
-    return np.asarray(may_be_dark(rows) & ~(rows["monitor"] > 0))
 
 
 class FrameClassifier:

@@ -1,7 +1,7 @@
 """What can be said of a stay whose frames show no jet, as long as its move cannot be blamed for that.
 
-Such a stay has no rates to compare, and waiting does not help. So it is told what was seen. Without a beam monitor, a
-jet that misses the beam in vacuum gives the same dark frames as a closed shutter, and the words then name both.
+Such a stay has no rates to compare, and waiting does not help. So it is told what was seen. A jet that misses the beam
+in vacuum gives the same dark frames as a closed shutter, so the words name both unless the beam monitor reads zero.
 """
 
 from typing import NamedTuple
@@ -26,7 +26,7 @@ class EmptyEnd(NamedTuple):
     """The frames of a stay since its jet was last seen to run."""
 
     seconds: float = 0.0  # Of those that were counted. Missing frames show nothing.
-    with_beam: int = 0  # Frames whose monitor or background shows beam.
+    with_beam: int = 0  # Frames whose background shows beam.
     without_beam: int = 0  # Frames whose monitor reads zero.
     dark: int = 0  # Frames that show neither.
     hits: int = 0
