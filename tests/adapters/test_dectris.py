@@ -10,9 +10,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from beamloop.adapters.dectris import gateway, receiver
-from beamloop.adapters.dectris.clock import ClockReading
-from beamloop.adapters.dectris.messages import End, parse_message
+from beamloop.adapters.dectris.messages import parse_message, parsing
+from beamloop.adapters.gateway import receiver, serving
+from beamloop.adapters.gateway.clock import ClockReading
+from beamloop.adapters.gateway.messages import End
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
@@ -79,7 +80,10 @@ class Beamline:
     def start_gateway(self, name, first_lane, place=None):
         options = {"place": place, "first_lane": first_lane, "buffer_bytes": self._buffer_bytes}
         self.world.start(
-            name, lambda host: gateway.run(host, self.cluster, self.sources, self.read_clock, **options)
+            name,
+            lambda host: serving.run(
+                host, self.cluster, [*map(parsing, self.sources)], self.read_clock, **options
+            ),
         )
 
     async def read_clock(self):
@@ -544,7 +548,7 @@ def test_a_counter_lag_too_short_to_be_true_is_refused():
     )
     world = World()
     with pytest.raises(InputError, match="counter_lag_s"):
-        world.run(gateway.run(world.host("gateway"), cluster, [], Beamline().read_clock))
+        world.run(serving.run(world.host("gateway"), cluster, [], Beamline().read_clock))
 
 
 @given(st.integers(0, 160), st.binary(max_size=6))

@@ -6,12 +6,12 @@ from random import Random
 
 import pytest
 
-from beamloop.adapters.dectris.clock import ClockReading
-from beamloop.adapters.dectris.counter import Counter
-from beamloop.adapters.dectris.lateness import Lateness
-from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesRegister
 from beamloop.adapters.dectris.simplon import clock_at
+from beamloop.adapters.gateway.clock import ClockReading
+from beamloop.adapters.gateway.counter import Counter
+from beamloop.adapters.gateway.lateness import Lateness
+from beamloop.adapters.gateway.protocol import ReportSightings, Sighting
+from beamloop.adapters.gateway.series import SeriesRegister
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig

@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from beamloop.adapters.dectris.lateness import Lateness
-from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesRegister
+from beamloop.adapters.gateway.lateness import Lateness
+from beamloop.adapters.gateway.protocol import ReportSightings, Sighting
+from beamloop.adapters.gateway.series import SeriesRegister
 from tests.adapters.stream2 import end, start
 from tests.adapters.test_dectris import Beamline, frames
 from tests.adapters.test_dectris_series import Dealt

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.clock import ClockReading
+from beamloop.adapters.gateway.clock import ClockReading
 from beamloop.errors import Unreachable
 from tests.adapters.stream2 import date_of, end, image, start
 from tests.adapters.test_dectris import BLANK, RATE_HZ, Beamline, harm

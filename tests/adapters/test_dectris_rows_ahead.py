@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from beamloop.adapters.dectris import receiver
+from beamloop.adapters.gateway import receiver
 from beamloop.edge.lane import Lane
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
 from beamloop.storage.space import Space

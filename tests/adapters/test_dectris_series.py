@@ -7,11 +7,12 @@ from random import Random
 
 import pytest
 
-from beamloop.adapters.dectris import gateway
-from beamloop.adapters.dectris.clock import ClockReading
-from beamloop.adapters.dectris.lateness import Lateness
-from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesRegister
+from beamloop.adapters.dectris.messages import parsing
+from beamloop.adapters.gateway import serving
+from beamloop.adapters.gateway.clock import ClockReading
+from beamloop.adapters.gateway.lateness import Lateness
+from beamloop.adapters.gateway.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
+from beamloop.adapters.gateway.series import SeriesRegister
 from beamloop.control.series_ids import series_id
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import BLANK, Beamline, frames
@@ -31,7 +32,9 @@ class Dealt(Beamline):
 
         socket, options = self.sockets[name], {"place": place, "first_lane": first_lane}
         options |= {"buffer_bytes": self._buffer_bytes, "read_clock": self.read_clock}
-        self.world.start(name, partial(gateway.run, cluster=self.cluster, sources=[fetch], **options))
+        self.world.start(
+            name, partial(serving.run, cluster=self.cluster, sources=[parsing(fetch)], **options)
+        )
 
     async def deal(self, numbers, series):
         for number in numbers:

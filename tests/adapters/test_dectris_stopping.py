@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.messages import parsing
+from beamloop.adapters.gateway import serving
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import BLANK, RATE_HZ, Beamline, frames
 
@@ -16,10 +17,10 @@ class Stoppable(Beamline):
         self.dropped = None
         host = self.world.host(name)
         self.task = host.spawn(
-            gateway.run(
+            serving.run(
                 host,
                 self.cluster,
-                self.sources,
+                [*map(parsing, self.sources)],
                 self.read_clock,
                 buffer_bytes=self._buffer_bytes,
                 hang_up=self._hang_up,
@@ -114,7 +115,7 @@ def test_a_gateway_that_can_save_nothing_gives_up_and_says_what_is_lost(caplog):
         await beamline.expose(100)
         beamline.world.kill("edge1")
         await beamline.expose(300)
-        assert gateway.STALL_S < await beamline.stop() < gateway.STALL_S + 1
+        assert serving.STALL_S < await beamline.stop() < serving.STALL_S + 1
 
     beamline.run(story)
     assert "what the detector had queued for this gateway is lost" in caplog.text

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.series import SeriesRegister
+from beamloop.adapters.gateway.series import SeriesRegister
 from beamloop.adapters.unplaced import find_unplaced
 from beamloop.config.cluster import Node
 from beamloop.control import epoch_map

@@ -7,10 +7,11 @@ from functools import partial
 
 import pytest
 
-from beamloop.adapters.dectris import gateway
-from beamloop.adapters.dectris.group import LocalGroup
-from beamloop.adapters.dectris.receiver import Shares
-from beamloop.adapters.dectris.workers import Worker, work
+from beamloop.adapters.dectris.messages import parsing
+from beamloop.adapters.gateway import serving
+from beamloop.adapters.gateway.group import LocalGroup
+from beamloop.adapters.gateway.receiver import Shares
+from beamloop.adapters.gateway.workers import Worker, work
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from tests.adapters.stream2 import end, image, start
@@ -25,7 +26,7 @@ class WithWorkers(Beamline):
         host = self.world.host(name)
         workers = [Worker(host, partial(self._run_process, number)) for number in range(3)]
         self.task = host.spawn(
-            gateway.run_with_workers(host, self.cluster, workers, "gateway:9", self.read_clock)
+            serving.run_with_workers(host, self.cluster, workers, "gateway:9", self.read_clock)
         )
 
     async def stop(self):
@@ -51,7 +52,7 @@ class WithWorkers(Beamline):
         async def program(host):
             def open_group(report):
                 return nullcontext(
-                    LocalGroup(host, self.cluster, number, [fetch], report, Shares(100), hang_up)
+                    LocalGroup(host, self.cluster, number, [parsing(fetch)], report, Shares(100), hang_up)
                 )
 
             await work(host, "gateway:9", number, open_group)
@@ -118,7 +119,7 @@ def test_a_worker_that_is_paused_raises_an_alarm_and_does_not_keep_the_others_fr
         beamline.world.pause("part0")
         await beamline.expose(100)
         assert "is held up" in await beamline.alarms()
-        assert await beamline.stop() < gateway.STALL_S + 1
+        assert await beamline.stop() < serving.STALL_S + 1
         assert (len(beamline.pixels), set(beamline.hung_up)) == (150, {1, 2})
 
     beamline.run(story)

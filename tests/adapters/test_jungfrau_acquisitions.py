@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.messages import Image
+from beamloop.adapters.gateway.messages import Image
 from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.acquisitions import Acquisitions
 from beamloop.adapters.sls.buffer import FrameBuffer

@@ -11,7 +11,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from beamloop.adapters.dectris.messages import Image
+from beamloop.adapters.gateway.messages import Image
 from beamloop.adapters.sls.acquisitions import Acquisitions
 from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.header import TICKS_HZ, Part

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris import gateway
+from beamloop.adapters.gateway import serving
 from beamloop.adapters.sls import launch
 from beamloop.adapters.sls.stale_packets import StalePackets
 from beamloop.adapters.sls.stream import Streams
@@ -57,7 +57,7 @@ class Hutch(Beamline):
     def start_gateway(self, name, first_lane, place=None):
         def program(host):
             self.streams = Streams(host, len(PORTS), CALIBRATION, BUFFER_FRAMES << 21, 2)
-            return gateway.run(host, self.cluster, [self.streams.fetch] * 2, None)
+            return serving.run(host, self.cluster, [self.streams.fetch] * 2, None)
 
         self.world.start(name, program)
 

@@ -63,7 +63,7 @@ def gateway(
     for module in "cbor2", "zmq":
         require(module, "dectris")
     from beamloop.adapters.dectris.launch import Setup, default_receivers, run_gateway
-    from beamloop.adapters.dectris.receiver import Shares
+    from beamloop.adapters.gateway.receiver import Shares
 
     cluster = read_cluster(cluster_file)
     counters, receivers = cluster.instrument.counters, receivers or default_receivers(cluster)
@@ -82,8 +82,8 @@ def gateway(
     here = (place for place, address in enumerate(counters) if is_here(split_address(address)[0]))
     place = standby or (None if first_lane else next(here, 0))
     first_lane = first_lane or (place or 0) * receivers
-    shares = Shares(int((buffer_gib or 4) * 2**30) // receivers, channel, -(-cores // receivers))
+    shares = Shares(int((buffer_gib or 4) * 2**30) // receivers, -(-cores // receivers))
     simplon = simplon or detector.removeprefix("tcp://").rsplit(":", 1)[0]
     simplon = simplon.removeprefix("http://").rstrip("/")
-    setup = Setup(detector, simplon, str(cluster_file.resolve()), f"gateway{first_lane}", shares)
+    setup = Setup(detector, simplon, str(cluster_file.resolve()), f"gateway{first_lane}", shares, channel)
     run_gateway(cluster, setup, place, range(first_lane, first_lane + receivers), cores)

@@ -1,5 +1,4 @@
-"""A gateway from DECTRIS Stream V2: lanes towards the edge nodes, and the frame counter towards the agent.
+"""A source for `adapters.gateway`: DECTRIS Stream V2.
 
-`messages` parses the stream, `receiver` carries one socket's images to a lane, `series` is what all receivers share,
-and `gateway` joins them up.
+`stream` reads the sockets, `messages` parses what they bring, and `simplon` asks the detector for its time.
 """

@@ -14,13 +14,15 @@ from pathlib import Path
 
 import msgspec
 
-from beamloop.adapters.dectris import gateway
-from beamloop.adapters.dectris.clock import ReadClock
-from beamloop.adapters.dectris.group import Group, LocalGroup
-from beamloop.adapters.dectris.receiver import Fetch, Report, Shares
+from beamloop.adapters.dectris.messages import parsing
 from beamloop.adapters.dectris.simplon import clock_at
 from beamloop.adapters.dectris.stream import pull_from
-from beamloop.adapters.dectris.workers import Worker, work
+from beamloop.adapters.gateway import serving
+from beamloop.adapters.gateway.clock import ReadClock
+from beamloop.adapters.gateway.group import Group, LocalGroup
+from beamloop.adapters.gateway.messages import Fetch
+from beamloop.adapters.gateway.receiver import Report, Shares
+from beamloop.adapters.gateway.workers import Worker, work
 from beamloop.config.cluster import Cluster
 from beamloop.config.file import read_cluster
 from beamloop.deploy.logs import starts_of
@@ -41,6 +43,7 @@ class Setup(msgspec.Struct, frozen=True):
     cluster_file: str
     name: str
     shares: Shares
+    channel: str | None
 
 
 class _Task(msgspec.Struct, frozen=True):
@@ -64,8 +67,8 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
     host, n_workers = host_in(cluster, setup.name), min(len(lanes), cores // _CORES_A_WORKER)
 
     async def alone(read_clock: ReadClock) -> None:
-        with _sockets(setup.detector, len(lanes)) as (sources, hang_up):
-            await gateway.run(
+        with _sockets(setup, len(lanes)) as (sources, hang_up):
+            await serving.run(
                 host,
                 cluster,
                 sources,
@@ -73,7 +76,6 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
                 place=place,
                 first_lane=lanes.start,
                 buffer_bytes=setup.shares.buffer_bytes * len(lanes),
-                channel=setup.shares.channel,
                 threads=setup.shares.threads,
                 hang_up=hang_up,
                 on_stop=postpone_forced_exit,
@@ -88,7 +90,7 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
                 own = lanes[len(lanes) * number // n_workers : len(lanes) * (number + 1) // n_workers]
                 task = _Task(setup, address, number, own.start, len(own))
                 workers.append(Worker(host, partial(_run_worker, task)))
-            await gateway.run_with_workers(
+            await serving.run_with_workers(
                 host,
                 cluster,
                 workers,
@@ -108,13 +110,13 @@ def run_gateway(cluster: Cluster, setup: Setup, place: int | None, lanes: range,
 
 
 @contextmanager
-def _sockets(detector: str, count: int) -> Iterator[tuple[list[Fetch], Callable[[], None]]]:
+def _sockets(setup: Setup, count: int) -> Iterator[tuple[list[Fetch], Callable[[], None]]]:
     def hang_up() -> None:
         for puller in pullers:
             puller.hang_up()
 
-    with pull_from(detector, count) as pullers:
-        yield [puller.fetch for puller in pullers], hang_up
+    with pull_from(setup.detector, count) as pullers:
+        yield [parsing(puller.fetch, setup.channel) for puller in pullers], hang_up
 
 
 async def _run_worker(task: _Task) -> int:
@@ -137,7 +139,7 @@ def _be_worker(task: _Task) -> None:
 
     @contextmanager
     def open_group(report: Report) -> Iterator[Group]:
-        with _sockets(setup.detector, task.receivers) as (sources, hang_up):
+        with _sockets(setup, task.receivers) as (sources, hang_up):
             yield LocalGroup(host, cluster, task.first_lane, sources, report, setup.shares, hang_up)
 
     async def program() -> None:

@@ -6,16 +6,16 @@ An image's pixels are not decoded. Its type and shape come from its own tags, si
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
-from typing import Annotated, Any, NamedTuple, cast
+from typing import Annotated, Any, cast
 
 import cbor2
 import msgspec
 import numpy as np
-import numpy.typing as npt
 
+from beamloop.adapters.gateway.messages import End, Fetch, Image, Parsed, Pixels, Start
 from beamloop.edge.protocol import CompressedFrame, PixelType
 from beamloop.errors import InputError
 from beamloop.model.header import DetectorHeader
@@ -38,7 +38,6 @@ _CHUNK = re.compile(rb"\xd9\xdc\xb4\x83(?:\x65bslz4|\x63lz4)[\x00-\x08](\x5a(...
 _CHUNK_WITHIN_BYTES = 4096
 _CUT_OUT = 0x626C  # A tag of our own, for the number of a chunk that was cut out.
 
-Pixels = CompressedFrame | npt.NDArray[Any]
 Positive = Annotated[int, msgspec.Meta(gt=0)]
 Seconds = tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)], Positive]  # Ticks, and ticks a second.
 
@@ -52,7 +51,7 @@ class _Message(msgspec.Struct, tag_field="type"):
         return f"{self.series_unique_id}/{self.series_id}"
 
 
-class Start(_Message, tag="start"):
+class _Start(_Message, tag="start"):
     pixel_mask_enabled: bool = True
     number_of_images: float = math.inf
     saturation_value: float = math.inf  # The highest count that is no overload.
@@ -77,7 +76,7 @@ class Start(_Message, tag="start"):
         return DetectorHeader(distance_mm, centre_px, pixel_mm, _number(self.incident_energy)).plausible()
 
 
-class End(_Message, tag="end"):
+class _End(_Message, tag="end"):
     pass
 
 
@@ -88,20 +87,19 @@ class _Image(_Message, tag="image"):
     series_date: Any = None
 
 
-class Image(NamedTuple):
-    key: str
-    number: int
-    time_s: float  # When its exposure began, from the start of the series.
-    pixels: Pixels | InputError  # The frame was captured, even if it cannot be read.
-    series_date_s: float | None = None  # By the detector's own clock.
-    queued_s: float = math.inf  # The longest that it can have lain in queues, if its source can tell.
-    warnings: tuple[str, ...] = ()  # For the results. Each is "detector: a sentence".
-    # What its modules record. With any, it waits for the lane's reducer, whose calibration must fit them.
-    jungfrau_settings: frozenset[int] = frozenset()
+def parsing(fetch: Callable[[], Awaitable[Sequence[Buffer]]], channel: str | None = None) -> Fetch:
+    """A source for the gateway, from one that gives the stream's bytes."""
 
+    def parsed(raw: Buffer) -> Parsed:
+        try:
+            return parse_message(raw, channel)
+        except InputError as error:
+            return error
 
-Parsed = Start | Image | End | InputError
-"""A message, or why one could not be read."""
+    async def fetch_parsed() -> list[Parsed]:
+        return [parsed(raw) for raw in await fetch()]
+
+    return fetch_parsed
 
 
 def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | End:
@@ -110,13 +108,16 @@ def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | En
         fields, chunks = _decoded(memoryview(raw))
         if not isinstance(fields, Mapping):
             raise cbor2.CBORDecodeError("it is not a map")
-        message = msgspec.convert(dict(fields), cast(Any, Start | _Image | End))
+        message = msgspec.convert(dict(fields), cast(Any, _Start | _Image | _End))
     except (cbor2.CBORDecodeError, msgspec.ValidationError) as error:
         raise InputError(
             f"A message is not Stream V2 ({error}). Set the detector's stream format to cbor, and use its port 31001."
         ) from None
-    if isinstance(message, Start | End):
-        return message
+    if isinstance(message, _End):
+        return End(message.key)
+    if isinstance(message, _Start):
+        limits = message.number_of_images, message.saturation_value
+        return Start(message.key, message.pixel_mask_enabled, *limits, message.header)
     pixels: Pixels | InputError
     try:
         pixels = _pixels(message.data, channel, chunks)

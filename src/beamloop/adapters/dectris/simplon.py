@@ -7,7 +7,7 @@ from datetime import datetime
 import aiohttp
 import msgspec
 
-from beamloop.adapters.dectris.clock import ClockReading, ReadClock
+from beamloop.adapters.gateway.clock import ClockReading, ReadClock
 from beamloop.errors import Unreachable
 
 _TIME_PATH = "/detector/api/1.8.0/status/time"

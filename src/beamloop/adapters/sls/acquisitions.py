@@ -10,9 +10,9 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.messages import End, Image, Parsed, Start
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT
 from beamloop.adapters.files.sls_ports import LEAST_SHARE
+from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
 from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.buffer import Frame
 from beamloop.adapters.sls.header import TICKS_HZ, AcquisitionId
@@ -43,7 +43,7 @@ class Acquisition(msgspec.Struct, frozen=True):
 
     @property
     def key(self) -> str:
-        return End(self.serial, self.name).key
+        return f"{self.name}/{self.serial}"
 
 
 class Acquisitions:
@@ -94,7 +94,7 @@ class Acquisitions:
         """The `End` of the latest acquisition, once."""
         if self.latest.under_way and self._last:
             self.latest = replace(self.latest, under_way=False, last_number=self._last[1])
-            yield End(self.latest.serial, self.latest.name)
+            yield End(self.latest.key)
 
     def _begin(
         self, joined: Joined, began_at: float, origin: float | None, unix_s: float
@@ -106,7 +106,7 @@ class Acquisitions:
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
         self._last, self._last_time_s, self._prompt_origin = None, 0.0, -math.inf
-        yield Start(serial, name)
+        yield Start(self.latest.key)
 
     def _missed_before(self, start: Position, unix_s: float) -> Iterator[Parsed]:
         """If the numbers have run on, the next acquisition's start bounds what was missed of the latest."""

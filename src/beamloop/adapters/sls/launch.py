@@ -2,8 +2,8 @@
 
 import os
 
-from beamloop.adapters.dectris import gateway
 from beamloop.adapters.files.sls_ports import PORT_SHAPES
+from beamloop.adapters.gateway import serving
 from beamloop.adapters.sls.stream import Streams
 from beamloop.config.cluster import Cluster
 from beamloop.deploy.logs import starts_of
@@ -46,7 +46,7 @@ def run_gateway(
     async def program() -> None:
         streams = Streams(host, len(addresses), calibration, buffer_bytes // 2, n_receivers)
         with streams.subscribed(addresses):
-            await gateway.run(
+            await serving.run(
                 host,
                 cluster,
                 [streams.fetch] * n_receivers,

@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 import zmq
 
-from beamloop.adapters.dectris.messages import Parsed
+from beamloop.adapters.gateway.messages import Parsed
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
 from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.header import parse_header

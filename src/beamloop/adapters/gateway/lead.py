@@ -9,9 +9,9 @@ import math
 from collections.abc import Mapping
 from random import Random
 
-from beamloop.adapters.dectris.lateness import Lateness
-from beamloop.adapters.dectris.protocol import BookCopy, LeadState
-from beamloop.adapters.dectris.series import SeriesRegister
+from beamloop.adapters.gateway.lateness import Lateness
+from beamloop.adapters.gateway.protocol import BookCopy, LeadState
+from beamloop.adapters.gateway.series import SeriesRegister
 from beamloop.errors import Refused
 
 ANSWER_WITHIN_S = 0.25

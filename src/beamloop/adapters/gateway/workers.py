@@ -11,8 +11,8 @@ from contextlib import AbstractContextManager, closing, suppress
 
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.group import Group
-from beamloop.adapters.dectris.protocol import (
+from beamloop.adapters.gateway.group import Group
+from beamloop.adapters.gateway.protocol import (
     GroupState,
     ReportSightings,
     SeriesKnown,
@@ -20,7 +20,7 @@ from beamloop.adapters.dectris.protocol import (
     StageWanted,
     WorkerState,
 )
-from beamloop.adapters.dectris.receiver import Report
+from beamloop.adapters.gateway.receiver import Report
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host

@@ -9,13 +9,14 @@ import logging
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext
 
-from beamloop.adapters.dectris.clock import ReadClock
-from beamloop.adapters.dectris.counter import Counter, copy_on_disk
-from beamloop.adapters.dectris.group import Group, LocalGroup
-from beamloop.adapters.dectris.protocol import Stage
-from beamloop.adapters.dectris.receiver import Fetch, Shares
-from beamloop.adapters.dectris.series import LEAST_LAG_S
-from beamloop.adapters.dectris.workers import Worker, router_for
+from beamloop.adapters.gateway.clock import ReadClock
+from beamloop.adapters.gateway.counter import Counter, copy_on_disk
+from beamloop.adapters.gateway.group import Group, LocalGroup
+from beamloop.adapters.gateway.messages import Fetch
+from beamloop.adapters.gateway.protocol import Stage
+from beamloop.adapters.gateway.receiver import Shares
+from beamloop.adapters.gateway.series import LEAST_LAG_S
+from beamloop.adapters.gateway.workers import Worker, router_for
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
 from beamloop.net.host import Host
@@ -38,7 +39,6 @@ async def run(
     place: int | None = 0,
     first_lane: int = 0,
     buffer_bytes: int = 4 << 30,
-    channel: str | None = None,
     threads: int | None = None,
     hang_up: Callable[[], None] = lambda: None,
     on_stop: Callable[[float], None] = lambda seconds: None,
@@ -50,7 +50,7 @@ async def run(
     groups: list[Group] = []
     lanes = range(first_lane, first_lane + len(sources))
     async with _serving(host, cluster, place, groups, lanes) as counter:
-        shares = Shares(buffer_bytes // len(sources), channel, threads)
+        shares = Shares(buffer_bytes // len(sources), threads)
         groups.append(LocalGroup(host, cluster, first_lane, sources, counter.report, shares, hang_up))
         await _run_and_drain(host, groups, counter, read_clock, on_stop)
 

@@ -12,11 +12,11 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.clock import ReadClock
-from beamloop.adapters.dectris.group import Group
-from beamloop.adapters.dectris.lateness import PATIENCE_S, UNDATED, Lateness
-from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, Lead
-from beamloop.adapters.dectris.protocol import (
+from beamloop.adapters.gateway.clock import ReadClock
+from beamloop.adapters.gateway.group import Group
+from beamloop.adapters.gateway.lateness import PATIENCE_S, UNDATED, Lateness
+from beamloop.adapters.gateway.lead import ANSWER_WITHIN_S, Lead
+from beamloop.adapters.gateway.protocol import (
     Arming,
     AskLead,
     BookCopy,

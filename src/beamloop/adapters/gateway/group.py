@@ -4,8 +4,9 @@ import asyncio
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
-from beamloop.adapters.dectris.protocol import GroupState, Stage
-from beamloop.adapters.dectris.receiver import Fetch, Receiver, Report, Shares
+from beamloop.adapters.gateway.messages import Fetch
+from beamloop.adapters.gateway.protocol import GroupState, Stage
+from beamloop.adapters.gateway.receiver import Receiver, Report, Shares
 from beamloop.config.cluster import Cluster
 from beamloop.net.host import Host
 

@@ -7,8 +7,8 @@ meanwhile. So the start of a series goes to no transition merely because nothing
 import math
 from typing import NamedTuple
 
-from beamloop.adapters.dectris.lateness import PATIENCE_S, UNKNOWN_DELAY_S, Lateness, Origin
-from beamloop.adapters.dectris.protocol import Sighting
+from beamloop.adapters.gateway.lateness import PATIENCE_S, UNKNOWN_DELAY_S, Lateness, Origin
+from beamloop.adapters.gateway.protocol import Sighting
 from beamloop.control.instrument import BEHIND_KEPT_S
 
 _SPARE_S = 0.03  # Of the counter's lag: the next image may be this much later than the last.

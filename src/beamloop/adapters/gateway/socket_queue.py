@@ -6,7 +6,7 @@ either quiet, or gets images that the register of series knows to be punctual.
 
 import math
 
-from beamloop.adapters.dectris.lateness import QUIET_S
+from beamloop.adapters.gateway.lateness import QUIET_S
 
 _CALM_S = 0.25
 

@@ -16,9 +16,9 @@ from random import Random
 
 from msgspec.structs import astuple, replace
 
-from beamloop.adapters.dectris.count import Count
-from beamloop.adapters.dectris.lateness import QUIET_S, UNKNOWN_DELAY_S, Lateness
-from beamloop.adapters.dectris.protocol import (
+from beamloop.adapters.gateway.count import Count
+from beamloop.adapters.gateway.lateness import QUIET_S, UNKNOWN_DELAY_S, Lateness
+from beamloop.adapters.gateway.protocol import (
     Arming,
     BookCopy,
     Holders,

@@ -8,7 +8,7 @@ delay that the site declares. With neither, an image may be of any age.
 import math
 from dataclasses import dataclass
 
-from beamloop.adapters.dectris.clock import DetectorClock
+from beamloop.adapters.gateway.clock import DetectorClock
 
 UNKNOWN_DELAY_S = 3600.0
 QUIET_S = 0.3  # Longer than TCP takes to send a lost packet again, or ZeroMQ to connect.

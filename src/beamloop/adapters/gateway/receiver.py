@@ -17,11 +17,11 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S
-from beamloop.adapters.dectris.messages import End, Image, Parsed, Pixels, Start, parse_message
-from beamloop.adapters.dectris.overload import Overload
-from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
-from beamloop.adapters.dectris.socket_queue import SocketQueue
+from beamloop.adapters.gateway.lateness import UNKNOWN_DELAY_S
+from beamloop.adapters.gateway.messages import End, Fetch, Image, Parsed, Pixels, Start
+from beamloop.adapters.gateway.overload import Overload
+from beamloop.adapters.gateway.protocol import ReportSightings, SeriesKnown, Sighting
+from beamloop.adapters.gateway.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
@@ -30,7 +30,6 @@ from beamloop.edge.sending.losses import KEPT_ONCE
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
-from beamloop.net.wire import Buffer
 
 log = logging.getLogger(__name__)
 
@@ -41,17 +40,13 @@ _TROUBLE_SHOWN_S = 30.0
 _TAKEOVER_S = 1.0
 _STOPPING_BUFFER_BYTES = 64 << 20
 
-Fetch = Callable[[], Awaitable[Sequence[Buffer | Parsed]]]
-"""The next few messages of the stream, or none after a short wait. Those that come as bytes are Stream V2."""
-
 Report = Callable[[ReportSightings], Awaitable[SeriesKnown]]
 
 
 class Shares(NamedTuple):
-    """What each receiver takes of the gateway's memory, of an image and of the machine."""
+    """What each receiver takes of the gateway's memory and of the machine."""
 
     buffer_bytes: int
-    channel: str | None = None
     threads: int | None = None
 
 
@@ -90,7 +85,6 @@ class Receiver:
         self._number = number
         self._fetch, self._report = fetch, report
         self._buffer_bytes = shares.buffer_bytes
-        self._channel = shares.channel
         self._stopping = self._hung_up = self._closed = False
         self._overload, self._may_shed = Overload(), True
         self._lane = Lane(
@@ -165,7 +159,7 @@ class Receiver:
             pass
         return not self.full
 
-    async def _take(self, batch: Sequence[Buffer | Parsed], drained: bool) -> None:
+    async def _take(self, batch: Sequence[Parsed], drained: bool) -> None:
         parsed = list(self._parsed(batch))
         if batch or drained:
             self.backlog.on_fetched(self._host.now(), images=any(isinstance(it, Image) for it in parsed))
@@ -226,12 +220,8 @@ class Receiver:
         held = ((it.series_id, it.images[0].number) for it in self._held if it.series_id and it.images)
         return next(chain(offered, held), None)
 
-    def _parsed(self, batch: Sequence[Buffer | Parsed]) -> Iterator[Start | Image | End]:
-        for raw in batch:
-            try:
-                it = raw if isinstance(raw, Parsed) else parse_message(raw, self._channel)
-            except InputError as error:
-                it = error
+    def _parsed(self, batch: Sequence[Parsed]) -> Iterator[Start | Image | End]:
+        for it in batch:
             if isinstance(it, InputError):
                 self._complain(str(it))
             elif isinstance(it, Image) and self._lane.reducer and (cause := _misfit(it, self._lane.reducer)):

@@ -1,0 +1,44 @@
+"""What a source hands to the gateway. A `key` names one arming of the detector, and ends in a slash and its number."""
+
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, NamedTuple
+
+import numpy.typing as npt
+
+from beamloop.edge.protocol import CompressedFrame
+from beamloop.errors import InputError
+from beamloop.model.header import DetectorHeader
+
+Pixels = CompressedFrame | npt.NDArray[Any]
+
+
+class Start(NamedTuple):
+    key: str
+    pixel_mask_enabled: bool = True
+    number_of_images: float = math.inf
+    saturation_value: float = math.inf  # The highest count that is no overload.
+    header: DetectorHeader | None = None
+
+
+class End(NamedTuple):
+    key: str
+
+
+class Image(NamedTuple):
+    key: str
+    number: int
+    time_s: float  # When its exposure began, from the start of the series.
+    pixels: Pixels | InputError  # The frame was captured, even if it cannot be read.
+    series_date_s: float | None = None  # By the detector's own clock.
+    queued_s: float = math.inf  # The longest that it can have lain in queues, if its source can tell.
+    warnings: tuple[str, ...] = ()  # For the results. Each is "detector: a sentence".
+    # What its modules record. With any, it waits for the lane's reducer, whose calibration must fit them.
+    jungfrau_settings: frozenset[int] = frozenset()
+
+
+Parsed = Start | Image | End | InputError
+"""A message, or why one could not be read."""
+
+Fetch = Callable[[], Awaitable[Sequence[Parsed]]]
+"""The next few messages of the stream, or none after a short wait."""
