@@ -1,6 +1,6 @@
 # N2220: advice misses a jump of the beam where few hits index
 
-**State.** Open. No fix has been tried, and there is no test yet.
+**State.** Fixed.
 
 **Found by.** A model that tried to break the fixes after 0.6.0.
 
@@ -14,4 +14,12 @@
 
 **Cause.** The check of N2003 takes too few hits to be able to fail, and then dates the old advice as fresh.
 
-**A likely cure.** Take as many hits as hold 16 crystals. There was no false alarm in 640 checks.
+**Fix.** A check waits for as many hits as held 16 crystals when the advice was made, and fails if fewer than five of them index. Before, a check with too few crystals to
+place the detector passed. The finder saw no false alarm in 640 checks of that size. The second rule matters where the advice itself rests on few crystals: against 4 of 25,
+even none of 100 is not rare enough for Fisher's test.
+
+**Test.** `advice/analysis::a_check_tells_a_jump_from_none_where_few_hits_index` and `ledger/advice::a_check_waits_for_enough_crystals_where_few_hits_index`.
+
+**Cost.** Checks come less often where few hits index, and the summary gives their age. They keep to 2% of a core.
+
+**Rank.** 1

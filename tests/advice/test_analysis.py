@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from beamloop.advice.answering import answer
-from beamloop.advice.question import Question
+from beamloop.advice.question import Question, hits_to_check
 from beamloop.advice.wording import with_words
 from beamloop.model.results import Advice, GeometryAdvice, Measured
 from beamloop.science.cell import Cell, parse_cell
@@ -105,6 +105,16 @@ def test_advice_goes_on_holding_while_nothing_changes(error_mm):
 def test_advice_no_longer_holds_once_the_beam_has_jumped(before_mm, after_mm):
     advice = advise(USUAL * 3, CELL, before_mm).advice
     assert advise(USUAL, CELL, after_mm, standing=advice, seed=2).advice is None
+
+
+@pytest.mark.parametrize("crystals", [7, 18])
+def test_a_check_tells_a_jump_from_none_where_few_hits_index(crystals):
+    forms = [CELL] * crystals + [None] * (100 - crystals)
+    advice = advise(forms, CELL).advice
+    for seed in range(2, 5):
+        newest = list(np.random.default_rng(seed).choice(np.array(forms, object), hits_to_check(advice)))
+        assert advise(newest, CELL, standing=advice, seed=seed).advice == advice
+        assert advise(newest, CELL, (1.5, -1.2, 0), standing=advice, seed=seed).advice is None
 
 
 def test_advice_that_found_no_lattice_no_longer_holds_once_crystals_come():

@@ -12,6 +12,7 @@ from beamloop.advice.wording import APPLY, NO_CELL_YET
 from beamloop.ledger import advisor, node
 from beamloop.model.indexing import Reindex
 from beamloop.model.records import Kind, RowFlag
+from beamloop.model.results import GeometryAdvice, Measured
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 from tests.ledger.corrections import OTHER_CELL, Shift
 
@@ -125,6 +126,24 @@ def test_a_jump_is_advised_within_seconds_though_the_budget_for_analyses_is_spen
 
     beam = with_a_beam_that_jumps(monkeypatch, cpu_s=0.6 * advisor.BURST_CPU_S)
     Shift(2, story).play()
+
+
+def test_a_check_waits_for_enough_crystals_where_few_hits_index(monkeypatch):
+    checked_hits, run = [], node.Ledger.run
+
+    async def analyse(_, question):
+        blank = question.blank
+        if question.standing:
+            checked_hits.append(blank.hits)
+            return Answer(question.standing, None, 0.0)
+        found = GeometryAdvice(*[Measured(0.0, 0.1)] * 3, False, False, 1.0, False)
+        return Answer(replace(blank, indexed_after=blank.hits // 5, geometry=found), None, 0.0)
+
+    monkeypatch.setattr(advisor, "FULL_SAMPLE", 40)
+    monkeypatch.setattr(node, "Background", lambda only_idle: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
+    Shift(2, lambda shift: shift.until(lambda _: checked_hits, within_s=200)).play()
+    assert min(checked_hits) >= 16 * 5
 
 
 def test_advice_that_cannot_be_checked_says_how_old_it_is(monkeypatch):

@@ -1,5 +1,6 @@
 """What the ledger sends to the analysis, and gets back. Importing this loads none of the analysis."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -9,6 +10,8 @@ import numpy.typing as npt
 
 from beamloop.model.results import Advice
 from beamloop.science.geometry import Geometry
+
+CRYSTALS_TO_CHECK = 16
 
 
 @dataclass(frozen=True)
@@ -29,3 +32,10 @@ class Answer(NamedTuple):
     advice: Advice | None  # None if the standing advice no longer holds.
     searched: tuple[str, ...] | None  # The cells that a search found. None if there was no search.
     cpu_s: float
+
+
+def hits_to_check(advice: Advice) -> int:
+    """The fewest new hits on which a check can fail. Only crystals show where the beam is, so they must hold enough."""
+    if advice.geometry is None:
+        return CRYSTALS_TO_CHECK
+    return math.ceil(CRYSTALS_TO_CHECK * advice.hits / max(advice.indexed_after, 1))

@@ -21,7 +21,10 @@ MOVED_ERRORS, MOVED_PIXELS, MOVED_DISTANCE_SHARE = 6.0, 0.6, 0.0075
 
 
 def still_holds(advice: Advice, patterns: Sequence[Pattern], cell: Cell, pixel_mm: float) -> bool:
-    """Whether as many of these hits index as the advice found, with the detector where the advice found it."""
+    """Whether as many of these hits index as the advice found, with the detector where the advice found it.
+
+    There must be at least `hits_to_check` of them.
+    """
     found = advice.geometry
     # The advice says where the beam lies on the panels. The panels lie the other way from the beam.
     to_shift_mm = np.array([-pixel_mm, -pixel_mm, 1.0])
@@ -32,9 +35,11 @@ def still_holds(advice: Advice, patterns: Sequence[Pattern], cell: Cell, pixel_m
     indexed = index_all(patterns, Indexer(cell, max_crystals=1), correction_mm)
     if _shares_differ(len(indexed), len(patterns), advice.indexed_after, advice.hits):
         return False
-    if found is None or len(indexed) < FEWEST_CRYSTALS:
+    if found is None:
         return True
-    return not _has_moved(found, indexed, cell, correction_mm, to_shift_mm)
+    return len(indexed) >= FEWEST_CRYSTALS and not _has_moved(
+        found, indexed, cell, correction_mm, to_shift_mm
+    )
 
 
 def _shares_differ(indexed: int, hits: int, indexed_before: int, hits_before: int) -> bool:

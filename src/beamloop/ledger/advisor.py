@@ -17,7 +17,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from beamloop.advice.question import Answer, Question
+from beamloop.advice.question import Answer, Question, hits_to_check
 from beamloop.advice.reach import Earlier, sparing_a_sound_start, with_reach
 from beamloop.advice.wording import with_words
 from beamloop.control.epoch_map import basis_of
@@ -38,8 +38,9 @@ FULL_SAMPLE, FIRST_SAMPLE = 200, 25
 LOOK_EVERY_S = 0.5
 AFTER_S = 2.0  # An epoch's first seconds are left to its verdict.
 AGAIN_AFTER_S = 300.0  # A check misses small shifts of the beam, and a rare second form.
-# A check takes the newest hits since the last one, up to so many. It waits for the least number, and for some seconds.
-CHECK_SAMPLE, LEAST_CHECK_SAMPLE, CHECK_EVERY_S = 30, 16, 3.0
+# A check takes the newest hits since the last one. It waits for some seconds, and for as many hits as it needs.
+CHECK_EVERY_S = 3.0
+CHECK_SAMPLE = 30  # If it needs fewer than this and more have come, it takes this many.
 CHECK_CPU_SHARE = 0.02  # Where hits are slow to index, checks are spaced out to take this much of a core.
 START_HITS, START_S = 40, 60.0  # So many hits stand for the start of an epoch, if they come within this time.
 RETRY_AFTER_S = 10.0
@@ -158,10 +159,15 @@ class Advisor:
         If it does not, it is dropped, and all hits before those are set aside.
         """
         standing, hits = watch.standing, epoch_entries.totals["hits"]
-        frames = await _newest_crystals(epoch_entries, watch.seen_frame + 1, CHECK_SAMPLE)
-        watch.seen_hits, watch.check_at = hits, self._host.now() + CHECK_EVERY_S
-        if standing is None or len(frames) < LEAST_CHECK_SAMPLE:
+        if standing is None:
             return None
+        needed = hits_to_check(standing)
+        frames = await _newest_crystals(epoch_entries, watch.seen_frame + 1, max(needed, CHECK_SAMPLE))
+        watch.check_at = self._host.now() + CHECK_EVERY_S
+        if len(frames) < needed:  # Some of the new hits showed ice or salt.
+            watch.seen_hits = hits - len(frames)
+            return None
+        watch.seen_hits = hits
         question = await self._question(epoch_entries, frames, hits)
         answer = await self._analyse(dataclasses.replace(question, standing=standing))
         if answer.advice is None:
@@ -231,7 +237,7 @@ def _needs_check(watch: _Watch, epoch_entries: EpochEntries, now: float) -> bool
     """Without any cell, given or found, there is nothing to check the hits with."""
     if watch.standing is None or not (epoch_entries.epoch.has_cell or watch.standing.cell):
         return False
-    has_new_hits = epoch_entries.totals["hits"] >= watch.seen_hits + LEAST_CHECK_SAMPLE
+    has_new_hits = epoch_entries.totals["hits"] >= watch.seen_hits + hits_to_check(watch.standing)
     return (
         epoch_entries.epoch.end_frame is None
         and has_new_hits
