@@ -14,6 +14,9 @@ _MODULE_OF = {
     "Reducer": "science.reducer",
     "read_cell": "science.cell",
     "Indexer": "science.indexing",
+    "Lane": "edge.lane",
+    "Loan": "edge.loans",
+    "FrameRing": "edge.loans",
     "connect": "api.client.client",
 }
 __all__ = list(_MODULE_OF)
