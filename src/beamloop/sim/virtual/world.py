@@ -45,6 +45,12 @@ class VirtualHost:
         self._world = world
         self._clock_offset_s = self.random.uniform(0, 1000)
 
+    def core_numbers(self) -> tuple[int, ...]:
+        return tuple(range(self.cores))
+
+    def processor_times_s(self) -> tuple[float, float]:
+        return 0.0, 0.0
+
     def now(self) -> float:
         return self._world.now() + self._clock_offset_s
 
