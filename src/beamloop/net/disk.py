@@ -4,6 +4,7 @@ import errno
 import fcntl
 import mmap
 import os
+import sqlite3
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
@@ -132,6 +133,13 @@ class FolderDisk:
         self._close(name)
         (self.folder / name).unlink(missing_ok=True)
         self._named.discard(name)
+
+    def database(self, name: str, kind: type[sqlite3.Connection] = sqlite3.Connection) -> sqlite3.Connection:
+        connection = sqlite3.connect(self._path(name), check_same_thread=False, factory=kind)
+        connection.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 16000000;"
+        )
+        return connection
 
     def free_bytes(self) -> int:
         return disk_usage(self.folder).free

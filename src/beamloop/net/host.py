@@ -6,6 +6,7 @@ So the same code runs on real machines (`net.real`) and under virtual time with 
 its order differs from run to run.
 """
 
+import sqlite3
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from random import Random
@@ -84,6 +85,12 @@ class Disk(Protocol):
 
     def remove(self, name: str) -> None: ...
 
+    def database(self, name: str) -> sqlite3.Connection:
+        """A new connection to an SQLite file, which is made if need be. Any thread may use it.
+
+        A power loss may undo the last commits, but never a part of one.
+        """
+
     def free_bytes(self) -> int: ...
 
     def device(self) -> str:
@@ -142,6 +149,12 @@ class Host(Protocol):
 
     @property
     def disk(self) -> Disk: ...
+
+    def core_numbers(self) -> tuple[int, ...]:
+        """The cores that this process may run on, as its machine numbers them."""
+
+    def processor_times_s(self) -> tuple[float, float]:
+        """How long the calling thread has run in all, and how long it has waited for a core. Zeros if not known."""
 
     def now(self) -> float:
         """Monotonic seconds. They mean nothing to another host."""

@@ -71,6 +71,16 @@ class RealHost:
             raise ValueError(f"host {self.name} was given no folder")
         return FolderDisk(self.folder)
 
+    def core_numbers(self) -> tuple[int, ...]:
+        return tuple(sorted(os.sched_getaffinity(0)))
+
+    def processor_times_s(self) -> tuple[float, float]:
+        try:
+            ran_ns, waited_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
+        except OSError:  # Some sandboxes lack it.
+            return 0.0, 0.0
+        return int(ran_ns) / 1e9, int(waited_ns) / 1e9
+
     def now(self) -> float:
         return time.monotonic()
 

@@ -6,6 +6,7 @@ durable, and `lose_power` cuts the files back to that once the process is gone.
 
 import errno
 import os
+import sqlite3
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -50,6 +51,17 @@ class FaultyDisk(FolderDisk):
         super().remove(name)
         self._known.discard(name)
         self._note(name, _FORGOTTEN)
+
+    def database(self, name: str, kind: type[sqlite3.Connection] = sqlite3.Connection) -> sqlite3.Connection:
+        disk = self
+
+        class Faulty(sqlite3.Connection):
+            def commit(self) -> None:
+                disk._check_write()
+                disk._wait_for_sync()
+                super().commit()
+
+        return super().database(name, Faulty)
 
     def free_bytes(self) -> int:
         return 0 if self._conditions().disk_full else super().free_bytes()

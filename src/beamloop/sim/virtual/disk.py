@@ -2,9 +2,11 @@
 
 import errno
 import os
+import sqlite3
 from collections import Counter
 from collections.abc import Sequence
 from random import Random
+from typing import Any
 
 from beamloop.net.wire import Buffer
 
@@ -79,6 +81,9 @@ class VirtualDisk:
         self.files.pop(name, None)
         self._synced.pop(name, None)
 
+    def database(self, name: str) -> sqlite3.Connection:
+        return _Database(self, name)
+
     def free_bytes(self) -> int:
         return max(0, self.capacity_bytes - sum(map(len, self.files.values())))
 
@@ -148,6 +153,28 @@ class VirtualDisk:
     def _check(self) -> None:
         if self.failing:
             raise _error(errno.EIO)
+
+
+class _Database(sqlite3.Connection):
+    """Real SQLite in memory. A commit replaces the virtual file, and each transaction starts from that file."""
+
+    def __init__(self, disk: VirtualDisk, name: str) -> None:
+        super().__init__(":memory:")
+        self._disk, self._name = disk, name
+        self._loaded: bytearray | None = None
+
+    def execute(self, sql: str, parameters: Any = (), /) -> sqlite3.Cursor:
+        file = self._disk.files.get(self._name)
+        if not self.in_transaction and file and file is not self._loaded:
+            self.deserialize(file)
+            self._loaded = file
+        return super().execute(sql, parameters)
+
+    def commit(self) -> None:
+        """Close the connection if this fails."""
+        super().commit()
+        self._disk.replace(self._name, self.serialize())
+        self._loaded = self._disk.files[self._name]
 
 
 def _folder_of(name: str) -> str:
