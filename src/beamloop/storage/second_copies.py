@@ -19,6 +19,7 @@ from typing import NamedTuple, NoReturn
 from beamloop.errors import BeamloopError
 from beamloop.model.records import BatchId, Records
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.capacity import Capacity, Limit
 from beamloop.storage.log import Log
 from beamloop.storage.window import Window
 from beamloop.storage.writer import Writer
@@ -45,6 +46,17 @@ class SecondCopies:
         self._later: deque[_Deferred] = deque()
         self._soon_bytes = 0  # Also of those that are being synced here.
         self._changed = asyncio.Event()
+
+    @property
+    def capacity(self) -> Capacity:
+        writer = self._writer
+        if writer.trouble:
+            limit = Limit.ROOM
+        elif writer.narrow or self.waiting:
+            limit = Limit.NETWORK
+        else:
+            limit = Limit.DISK if writer.disks_behind else Limit.NONE
+        return Capacity(limit, writer.copied.per_s(self._host.now()), writer.sync_s)
 
     @property
     def deferring(self) -> bool:
