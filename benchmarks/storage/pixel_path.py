@@ -40,12 +40,14 @@ from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.process import keep_freed_memory, run_process, tune_for
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
+from beamloop.edge.loans import Loan
 from beamloop.edge.settings.setup_transfer import build
 from beamloop.model.records import FRAME_INFO, Kind, RowFlag
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
 from beamloop.net.disk import FolderDisk
 from beamloop.net.trust.credentials import make_credentials
+from beamloop.science.reducer import Reducer
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth, frame_info
 from beamloop.sim.scenario import Scenario
@@ -56,6 +58,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import ask_holdings, held_twice
 from beamloop.storage.protocol import AskHoldings
 from beamloop.storage.upkeep.scrub import Scrub
+from benchmarks.storage.pixel_trace import Trace, core_times_s, process_times_s, waits_line
 from benchmarks.system.pipeline import scenario
 
 POOL_FRAMES, BLOCK_FRAMES = 40, 4
@@ -67,12 +70,15 @@ def script_for(options):
     return msgspec.convert(scenario(options, 1000, options.hits, 10), Scenario)
 
 
+def cores_of(options, machine):
+    """Those of an edge machine, or with None those that are left."""
+    cores, taken = options.all_cores, options.cores * options.edges
+    return (cores[taken:] if machine is None else cores[machine * options.cores :][: options.cores]) or cores
+
+
 def prepare(options, machine):
-    """Take the cores of an edge machine, or with None those that are left. Apply --set."""
-    if options.cores:
-        cores, taken = options.all_cores, options.cores * options.edges
-        own = cores[taken:] if machine is None else cores[machine * options.cores :][: options.cores]
-        os.sched_setaffinity(0, own or cores)
+    """Take the machine's cores, and apply --set."""
+    os.sched_setaffinity(0, cores_of(options, machine))
     for setting in options.set:
         path, value = setting.split("=")
         owner, name = path.rsplit(".", 1)
@@ -104,6 +110,8 @@ def run_node(cluster_file, name, options):
     host = host_in(cluster, name, remote=node.role == "archive")
     if node.role == "archive" and not options.keep:
         host.disk, Scrub.run = TablesOnlyDisk(host.folder), lambda _: asyncio.Event().wait()
+    if node.role == "edge":
+        Trace(Path(cluster_file).parent, BLOCK_FRAMES).follow_node()
     tune_for(node.role)
     run = pkgutil.resolve_name(f"beamloop.{node.role}.node:run")
     run_process(name, lambda: as_member(run, host, cluster, node), host.folder)
@@ -146,6 +154,7 @@ async def send(cluster_file, number, options, barrier):
     blocks_per_s = options.hits_per_s * options.edges * weights[number] / weights.sum()
     blocks_per_s /= is_hit.mean() * BLOCK_FRAMES
     saved, stand_in = [], np.arange(BLOCK_FRAMES * 4096, dtype="u2").reshape(BLOCK_FRAMES, 64, 64)
+    Trace(cluster_file.parent, BLOCK_FRAMES).follow_reducers(Reducer, Beforehand)
     lane = Lane(
         host_in(cluster, f"lane{number}"),
         cluster.nodes("edge"),
@@ -171,22 +180,15 @@ async def send(cluster_file, number, options, barrier):
             block["frame"] = number * LANE_FRAMES + count * BLOCK_FRAMES + np.arange(BLOCK_FRAMES)
             block["time_s"] = due_s
             pixels = stand_in if options.beforehand else frames[at:][:BLOCK_FRAMES]
-            lane.offer(1, block, lambda pixels=pixels: pixels)
+            lane.offer(1, block, Loan(pixels))
         await lane.flush()
-    return np.array(saved).reshape(-1, 3), count, is_hit
+    return np.array(saved).reshape(-1, 3), count, is_hit, began
 
 
 def run_lane(cluster_file, number, options, barrier):
     prepare(options, number % options.edges)
     keep_freed_memory()
     return uvloop.run(send(cluster_file, number, options, barrier))
-
-
-def cpu_s(pid):
-    """Of the process, and of its event loop's thread."""
-    paths = f"/proc/{pid}/stat", f"/proc/{pid}/task/{pid}/stat"
-    fields = [Path(path).read_text().rpartition(")")[2].split() for path in paths]
-    return np.array([int(it[11]) + int(it[12]) for it in fields]) / os.sysconf("SC_CLK_TCK")
 
 
 class ArchiveWatch:
@@ -242,9 +244,16 @@ async def measure(cluster_file, options):
             pids = {name: process.pid for name, process in supervisor.processes.items()}
             pids |= {f"lane{number}": pid for number, pid in enumerate(pool._processes)}
             await asyncio.sleep(options.warm_up_s)
-            before, watch.lags_s = {name: cpu_s(pid) for name, pid in pids.items()}, [0.0]
+
+            def times_s():
+                cores = {core for machine in range(options.edges) for core in cores_of(options, machine)}
+                return {name: process_times_s(pid) for name, pid in pids.items()} | {
+                    "cores": core_times_s(cores)
+                }
+
+            before, watch.lags_s = times_s(), [0.0]
             await asyncio.sleep(options.seconds)
-            used = {name: cpu_s(pid) - before[name] for name, pid in pids.items()}
+            used = {name: after - before[name] for name, after in times_s().items()}
             lanes = await asyncio.gather(*lanes)
         deadline = time.monotonic() + DRAIN_S
         await asyncio.sleep(0.3)
@@ -270,7 +279,7 @@ def rows_on(folder, pixels):
     return np.concatenate(rows)
 
 
-def report(cluster, options, lanes, used, lag_s):
+def report(folder, cluster, options, lanes, used, lag_s):
     """Print the figures. Returns whether every check passed."""
     blocks, is_hit = np.concatenate([it[0] for it in lanes]), np.array([it[2] for it in lanes])
     frames = blocks[:, :1].astype(np.int64) + np.arange(BLOCK_FRAMES)
@@ -296,14 +305,18 @@ def report(cluster, options, lanes, used, lag_s):
     timed = (blocks[:, 2] > options.warm_up_s) & (blocks[:, 2] <= options.warm_up_s + options.seconds)
     hits, waits_s = hit(frames[timed]).sum(), (blocks[:, 2] - blocks[:, 1])[blocks[:, 1] > options.warm_up_s]
     rate, by_role = hits / options.seconds / options.edges, {}
+    busy, stolen = used.pop("cores") / options.seconds / options.edges
+    began = np.concatenate([np.full(len(lane[0]), lane[3]) for lane in lanes])
+    print(waits_line(folder, blocks[timed, 0], (began + blocks[:, 1])[timed], (began + blocks[:, 2])[timed]))
     for name, seconds in used.items():
         by_role[role] = by_role.get(role := name.rstrip("0123456789"), 0) + 1000 * seconds / hits
     print(
         f"{rate:.0f} hits/s a machine of {hit_bytes / 1e6:.2f} MB, {2 * rate * hit_bytes / 1e9:.2f} GB/s written;",
         "acknowledged p50 {:.0f}, p99 {:.0f} ms;".format(*1000 * np.percentile(waits_s, [50, 99])),
         f"archive {lag_s:.1f} s behind at most;" if options.archives else "no archive;",
-        "CPU ms a hit (on the loop):",
-        ", ".join(f"{role} {whole:.2f} ({on_loop:.2f})" for role, (whole, on_loop) in by_role.items()) + ";",
+        f"{busy:.1f} cores a machine were busy, and the hypervisor took {stolen:.1f};",
+        "CPU ms a hit (on the loop, waiting for a core):",
+        ", ".join("{} {:.1f} ({:.1f}, {:.1f})".format(role, *ms) for role, ms in by_role.items()) + ";",
         "FAILED: " + "; ".join(faults) if faults else "checks passed",
     )
     return not faults
@@ -330,7 +343,7 @@ def main(options):
         )
         make_credentials(folder / "keys")
         results = uvloop.run(measure(cluster_file, options))
-        return report(read_cluster(cluster_file), options, *results)
+        return report(folder, read_cluster(cluster_file), options, *results)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,111 @@
+"""For `pixel_path`: where a block of frames waits, and what the cores do meanwhile.
+
+Every process notes when each block passes a point, by the clock that all processes of a machine share.
+"""
+
+import os
+import time
+from enum import IntEnum
+from pathlib import Path
+
+import numpy as np
+
+from beamloop.model.records import Kind
+from beamloop.storage.log import Log
+from beamloop.storage.writer import Writer
+
+
+class Point(IntEnum):
+    """The first time that a block passes counts."""
+
+    REDUCING = 0
+    REDUCED = 1
+    SAVING = 2  # Its node has begun to make its batch.
+    SYNCED = 3  # On the first disk.
+    COPIED = 4  # On the second.
+
+
+# What a block waits for before each point, and then before its lane hears.
+WAITS = "a thread", "reducing", "the node", "one disk", "the second", "the answer"
+
+
+class Trace:
+    """One process's file of frame numbers, points and times. Any thread may add to it."""
+
+    def __init__(self, folder, block_frames):
+        self._file = (folder / f"{os.getpid()}.trace").open("ab", buffering=0)
+        self._block_frames = block_frames
+
+    def note(self, point, frames):
+        firsts = frames[frames % self._block_frames == 0]
+        self._file.write(np.column_stack(np.broadcast_arrays(firsts, float(point), time.monotonic())))
+
+    def follow_reducers(self, *kinds):
+        def noting(reduce):
+            def noted(reducer, run, frames, info):
+                self.note(Point.REDUCING, info["frame"])
+                records = reduce(reducer, run, frames, info)
+                self.note(Point.REDUCED, info["frame"])
+                return records
+
+            return noted
+
+        for kind in kinds:
+            for name in {"reduce", "reduce_each"} & vars(kind).keys():
+                setattr(kind, name, noting(getattr(kind, name)))
+
+    def follow_node(self):
+        def note(point, pieces):
+            if frames := [piece.rows["frame"] for piece in pieces if piece.kind == Kind.FRAMES]:
+                self.note(point, np.concatenate(frames))
+
+        def noting_start(save):
+            def noted(writer, pieces, **how):
+                note(Point.SAVING, pieces)
+                return save(writer, pieces, **how)
+
+            return noted
+
+        async def noted_append(log, batches):
+            await append(log, batches)
+            note(Point.SYNCED, [batch.records() for batch in batches])
+
+        append, Log.append = Log.append, noted_append
+        Writer.save, Writer.keep = noting_start(Writer.save), noting_start(Writer.keep)
+
+
+def waits_line(folder, first_frames, offered_at, saved_at):
+    """The median and 99th percentile of each wait, over the blocks that passed every point."""
+    notes = np.concatenate([np.fromfile(path) for path in folder.glob("*.trace")]).reshape(-1, 3)
+    place_of = {frame: place for place, frame in enumerate(first_frames)}
+    times = np.full((len(first_frames), len(Point)), np.nan)
+    for frame, point, at in notes[np.argsort(notes[:, 2])]:
+        if (place := place_of.get(frame)) is not None:
+            point = int(point) + (point == Point.SYNCED and not np.isnan(times[place, Point.SYNCED]))
+            times[place, point] = np.fmin(times[place, point], at)
+    waits_ms = 1000 * np.diff(np.column_stack([offered_at, times, saved_at]))
+    median, slow = np.nanpercentile(waits_ms, [50, 99], axis=0)
+    return "a block waits, p50/p99 ms, for " + ", ".join(
+        f"{name} {median[place]:.0f}/{slow[place]:.0f}" for place, name in enumerate(WAITS)
+    )
+
+
+def process_times_s(pid):
+    """How long the process has run, how long its event loop has, and how long its threads have waited for a core."""
+    paths = f"/proc/{pid}/stat", f"/proc/{pid}/task/{pid}/stat"
+    fields = [Path(path).read_text().rpartition(")")[2].split() for path in paths]
+    waited_ns = sum(
+        int(path.read_text().split()[1]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")
+    )
+    return np.array(
+        [*((int(own[11]) + int(own[12])) / os.sysconf("SC_CLK_TCK") for own in fields), waited_ns / 1e9]
+    )
+
+
+def core_times_s(cores):
+    """How long these cores have worked, and how long the hypervisor has kept them waiting."""
+    lines = dict(line.split(maxsplit=1) for line in Path("/proc/stat").read_text().splitlines())
+    user, nice, system, _, _, irq, soft_irq, stolen = sum(
+        np.array(lines[f"cpu{core}"].split()[:8], float) for core in cores
+    )
+    return np.array([user + nice + system + irq + soft_irq, stolen]) / os.sysconf("SC_CLK_TCK")
