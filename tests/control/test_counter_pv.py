@@ -4,10 +4,10 @@ from random import Random
 
 import pytest
 
-from beamloop.adapters.dectris.clock import ClockReading
-from beamloop.adapters.dectris.lateness import Lateness
-from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
-from beamloop.adapters.dectris.series import SeriesRegister
+from beamloop.adapters.gateway.clock import ClockReading
+from beamloop.adapters.gateway.lateness import Lateness
+from beamloop.adapters.gateway.protocol import ReportSightings, Sighting
+from beamloop.adapters.gateway.series import SeriesRegister
 from beamloop.control.agent.evidence import Span
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.instrument import Series
