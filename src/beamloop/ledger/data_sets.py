@@ -94,11 +94,13 @@ def _numbers_with(epoch: Epoch, epochs: Sequence[Epoch], instrument: InstrumentC
 @lru_cache(maxsize=8)
 def _kind_without(ignored: frozenset[str]) -> Callable[[EpochEntries], Hashable]:
     """A function that gives all of an epoch that decides on its data set."""
-    return lambda epoch_entries: (
-        epoch_entries.epoch.kind,
-        *sample_of(epoch_entries),
-        *_without(epoch_entries.epoch, ignored).items(),
-    )
+
+    def kind(epoch_entries: EpochEntries) -> Hashable:
+        knobs = _without(epoch_entries.epoch, ignored)
+        return epoch_entries.epoch.kind, *sample_of(epoch_entries), *knobs.items()
+
+    kind.__qualname__ = f"kind without {sorted(ignored)}"  # Its column is saved under this name.
+    return kind
 
 
 def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig) -> Iterator[list[Epoch]]:
