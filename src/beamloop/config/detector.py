@@ -33,6 +33,8 @@ class DetectorConfig(Section, frozen=True):
     photon_ev: Positive | None = None
     calibration: str | None = None  # An .npz with `pedestal` and `gain`. None: pixels are photon counts.
     mask: str | None = None  # An .npy that is true for bad pixels.
+    # More pixels to mask, as ranges such as "0-511,1024-1535". A gateway steers it when a module dies or returns.
+    dead_rows: str | None = None
     min_peaks: int = 12
     false_peaks: float = 0.05
     lone_pixels: bool = False
