@@ -108,3 +108,33 @@ Separate processes of one build differed by more than this, so they could not se
 
 With a sixth of the rows 0.9 photons high, a faint blank of 4 megapixels took 55 ms before the correction, and 1.9 ms with it. Measuring it takes 24 looks at whole frames, and then holds one thread for about half a second.
 The correction keeps a copy of the pedestal, 48 MB for three stages.
+
+## What the tracker broke
+
+A tester found that it made three things worse ([N2340](bugs/N2340-a-stale-correction-hides-weak-spots.md), [N2341](bugs/N2341-the-tracker-stops-measuring.md), [N2342](bugs/N2342-a-step-darkens-faint-light.md)).
+`python -m journal.experiments.pedestal_regressions tracker` and `... light` make these tables, on synthetic frames.
+
+**A correction is only a proposal.** Pixels of the background's sample are paired within a module and a radial bin. Each pair that the correction sets apart votes on whether the frame shows that difference.
+If one module votes against it beyond chance, the frame is searched without it. The watch uses such pairs too, in place of the module's median. The slowing of the looks, and the wait for blanks, are deleted.
+
+| Weak spots found, of 203 | Before | Now | Without the tracker |
+|---|---|---|---|
+| Just after a step of 0.9, -0.6 or 3.3 has gone | 122, 152, 73 | 203, 203, 203 | 203 |
+| Just after one of two steps has gone | 154 | **65** | 65 |
+| A step, with a hit in every frame | 64 | 206 | |
+| False alarms for a blurred ring, of 4 | 4 | 0 | |
+
+The second row is worse, for the seconds until the next measurement. A majority of all pairs might have kept the 154, but then nothing would promise that the tracker is never worse than none.
+Choosing the pedestal that leaves the smaller variance was rejected by reasoning: the background's clipping hides a small, high step from the variance.
+Without the slowing, a pedestal that never rests is measured every 5 s, which costs one thread of each lane about a quarter of its time. That cost is estimated from the figures above.
+
+**A tile with a step has no say in the profile.** It used to be scaled down, with an allowance that also hid light. Now a tile is left out if its pixels vary about a straight radial line by more than their changes explain.
+The undone fix of N1521 left out tiles too, but by their neighbours' differences, which blurred light lowers. Blurred light still follows the line.
+
+Making the table again showed an older fault, which the first one had missed: a low step makes the background negative, and that counted as dark.
+
+| Frames called dark, in %, of 90 | No step | A high step: before, now | A low step: before, now |
+|---|---|---|---|
+TABLE
+
+So light that is blurred by 2 pixels is still called dark more often with a step than without. A test of the tiles' radial slopes would be more sensitive than that of the shells' means. It was not built, since a sloping pedestal would pass it sooner too.

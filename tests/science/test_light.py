@@ -132,6 +132,19 @@ def test_a_step_of_the_pedestal_does_not_darken_faint_light(beam, blur, pedestal
     assert (backgrounds[BEAMS[beam] > 0] > DARK_PHOTONS).all()
 
 
+@pytest.mark.parametrize("pedestal", [STEP, STEP.T, 0.4 * STEP[::-1]], ids=["top", "left", "bottom"])
+def test_a_faint_ring_that_is_much_blurred_mostly_shows_beside_a_step(pedestal):
+    backgrounds = backgrounds_under(np.ones(100), water(PANELS, 0.02, 0.15), 2, pedestal)
+    assert (backgrounds > DARK_PHOTONS).mean() > 2 / 3  # It is 91% without a step.
+
+
+@pytest.mark.parametrize("pedestal", [-STEP, -0.3], ids=["step", "all"])
+@pytest.mark.parametrize("mean", [0.03 + 0 * JET, water(PANELS, 0.02, 0.15)], ids=["even", "ring"])
+def test_a_low_pedestal_does_not_darken_faint_light(mean, pedestal):
+    assert (backgrounds_under(BEAMS["steady"], mean, 0.35, pedestal)[3:] > DARK_PHOTONS).all()
+    assert (backgrounds_under(BEAMS["steady"], 0 * mean, 0.35, pedestal)[3:] < DARK_PHOTONS).all()
+
+
 @pytest.mark.parametrize("beam", ["alternating", "in trains"])
 def test_a_step_of_the_pedestal_shows_no_beam_between_faint_pulses(beam):
     backgrounds = backgrounds_under(BEAMS[beam], water(PANELS, 0.02, 0.05), 0.35, STEP)

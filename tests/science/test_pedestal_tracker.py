@@ -83,6 +83,42 @@ def test_a_pedestal_that_moves_on_or_goes_back_is_followed():
     assert not detector.has_noticed()
 
 
+@pytest.mark.parametrize("before", [0.9 * PART, -0.6 * PART, 3.3 * PART, DRIFTS["patch"]])
+@pytest.mark.parametrize("background", [FAINT, water(MODULES, 0.02, 1)], ids=["faint", "ring"])
+def test_a_step_that_jumps_back_costs_not_one_peak(before, background):
+    detector = Detector()
+    detector.run(background, before)
+    assert detector.has_noticed()
+    patterns = [add_spots(background, scattered(detector.rng, MODULES.shape, n), 12) for n in (30, 0) * 8]
+    frames = [detector.words(detector.rng.poisson(pattern), 0) for pattern in patterns]
+    tracked, fresh = (source.reducer.find_peaks(frames) for source in (detector, Detector()))
+    assert [peaks.tolist() for peaks in tracked] == [peaks.tolist() for peaks in fresh]
+
+
+def test_a_pedestal_that_keeps_jumping_is_measured_as_soon_as_ever():
+    detector = Detector()
+    for turn in range(12):
+        detector.run(FAINT, 0.9 * (PART if turn % 2 else COLUMNS < 40), 96)
+    detector.run(FAINT, drift := 1.5 * (COLUMNS > 100), 2 * SETTLED)
+    assert detector.weak_spots_found(drift) == pytest.approx(Detector().weak_spots_found(0), rel=0.05)
+
+
+def test_a_drift_is_measured_though_every_frame_is_a_hit():
+    detector = Detector()
+    for _ in range(SETTLED):
+        assert detector.run(add_spots(FAINT, scattered(detector.rng, MODULES.shape, 30), 200), 0.9 * PART, 1) > 20
+    assert detector.weak_spots_found(0.9 * PART) == pytest.approx(Detector().weak_spots_found(0), rel=0.05)
+
+
+@pytest.mark.parametrize("blur", [0.7, 2])
+@pytest.mark.parametrize("ring", [0.6, 3])
+def test_a_ring_of_blurred_photons_does_not_pass_for_a_drift(blur, ring):
+    detector, mean = Detector(), water(MODULES, ring / 20, ring)
+    for _ in range(2 * SETTLED):
+        detector.take(detector.words(ndimage.gaussian_filter(detector.rng.poisson(mean).astype(float), blur), 0))
+        assert not detector.has_noticed()
+
+
 def test_stored_pixels_and_drifts_do_not_depend_on_the_tracker_even_when_it_is_wrong():
     detector, module_drift = Detector(), 0.6 * (MODULES.panel_map == 3)
     detector.run(FAINT, 0.9 * PART)

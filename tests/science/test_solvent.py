@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from beamloop.model.records import ROW, RowFlag
+from beamloop.science.reducer import Reducer
 from beamloop.science.reduction.solvent import SolventRing
+from tests.science.frames import detector, numbered, water
 
 
 def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0, flag=RowFlag.NO_SOLVENT, ring=None):
@@ -113,3 +115,18 @@ def test_a_height_in_another_unit_is_not_inherited():
 @pytest.mark.xfail(strict=True, reason="Its frames are those of a thin jet of buffer.")
 def test_a_start_behind_a_window_with_a_ring_shows_that_the_jet_is_off():
     assert flagged(np.full(5000, 0.2), hit_rate=0.0)[1000:].all()
+
+
+@pytest.mark.parametrize("change", ["a mask hides the ring", "a bright part is masked again"])
+def test_a_new_mask_does_not_pass_for_a_jet_that_has_stopped(change):
+    random, geometry = np.random.default_rng(0), detector(128)
+    mean, mask = water(geometry), geometry.radius_mm() < 49
+    if change == "a bright part is masked again":
+        mask = np.indices(geometry.shape)[1] >= 110
+        mean = mean + 60 * mask
+    before, after = Reducer(geometry), Reducer(geometry, mask=mask)
+    frames = random.poisson(mean, (90, *geometry.shape)).astype("u2")
+    before.reduce(1, frames, numbered(90))
+    after.succeed(before)
+    after.solvent_ring.inherit(before.solvent_ring.height())
+    assert not (after.reduce(1, frames, numbered(90, 90)).rows["flags"] & RowFlag.NO_SOLVENT.value).any()

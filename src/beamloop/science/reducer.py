@@ -86,7 +86,7 @@ class Reducer:
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
         self._hot_pixels = HotPixels(geometry.shape)
-        self.solvent_ring = SolventRing(bad.size, calibrated=calibration is not None)
+        self.solvent_ring = SolventRing(int(np.count_nonzero(~bad)), calibrated=calibration is not None)
         self._knob_energies: KnobEnergies = ()
         self._veto = Veto(**asdict(self.thresholds))
         self._others: Sequence[Reducer | None] = ()
@@ -138,11 +138,7 @@ class Reducer:
 
     def succeed(self, earlier: object) -> None:
         """Share what the reducer that this one replaces knows of the jet and the pedestal, where that still holds."""
-        if (
-            isinstance(earlier, Reducer)
-            and earlier.geometry.shape == self.geometry.shape
-            and (earlier.calibration is None) == (self.calibration is None)
-        ):
+        if isinstance(earlier, Reducer) and earlier.solvent_ring.view == self.solvent_ring.view:
             self.solvent_ring = earlier.solvent_ring
             if earlier.files_digest == self.files_digest:
                 self._finder.pedestal_tracker = earlier._finder.pedestal_tracker
@@ -250,7 +246,7 @@ class Reducer:
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts, lights = self._finder.find(raw, dtype, rows)
         details, kept, found, hot = self._judge(run, found, raw, conversion, rows)
-        self._finder.pedestal_tracker.learn(images, rows, self.rate_hz)
+        self._finder.pedestal_tracker.learn(images, int(rows["frame"][0]), self.rate_hz)
         if keep_pixels:
             kept = np.arange(len(rows))
         if self._near_misses and (self._near_misses.is_strict or self._in_doubt or self._knob_energies):

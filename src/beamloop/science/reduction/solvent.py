@@ -63,7 +63,8 @@ class SolventRing:
     """Remembers how high the ring has been. A sample without a ring is not reported as absent after ten hits."""
 
     def __init__(self, n_pixels: int, *, calibrated: bool = False) -> None:
-        self._shell_pixels, self._unit = n_pixels / _SHELLS, (n_pixels, calibrated)
+        """`n_pixels` counts those that no mask hides. A mask changes the height, so one holds only for the same `view`."""
+        self._shell_pixels, self.view = n_pixels / _SHELLS, (n_pixels, calibrated)
         self._state = np.zeros(1, _STATE)
         self._told: RingHeight | None = None
 
@@ -72,14 +73,14 @@ class SolventRing:
         state = self._state.copy()[0]
         if state["own"]:
             known = state["steady"] and state["averaged"] == _MOST_AVERAGED
-            now = RingHeight(*self._unit, *(float(state[name]) for name in _HEIGHTS if known))
+            now = RingHeight(*self.view, *(float(state[name]) for name in _HEIGHTS if known))
             if not (self._told and self._told.is_near(now)):
                 self._told = now
         return self._told
 
     def inherit(self, height: RingHeight) -> None:
         """Judge by the height that another process measured, unless there is one already."""
-        if (height.n_pixels, height.calibrated) == self._unit and height.highest_solvent > 0:
+        if (height.n_pixels, height.calibrated) == self.view and height.highest_solvent > 0:
             state = self._state[0]
             if not (state["own"] or state["highest_solvent"]):
                 # In one step, since other threads may be reducing.

@@ -130,17 +130,21 @@ class PeakFinder:
         With it come the pedestal drifts of each frame's modules, on top of its row's `offset`, and each frame's LIGHT.
         """
         plain = self.conversion(dtype), self._conversions[dtype][1], self._converter.rough, self._plan
-        if (correction := self.pedestal_tracker.correction) is None:
+        if (correction := self.pedestal_tracker.correction) is None or not len(rows):
             return self._find(frames, plain, rows, measures=True, searches=True)
-        # The drifts that are taken off the stored pixels must not rest on the tracker, and neither does the light.
-        _, drifts, lights = self._find(frames, plain, rows, measures=True, searches=False)
-        corrected, spare_rows = (
-            (*correction.conversions(dtype), correction.rough, correction.plan),
-            rows.copy(),
-        )
-        found, _, _ = self._find(frames, corrected, spare_rows, measures=False, searches=True)
-        rows["flags"] |= spare_rows["flags"] & RowFlag.STREAK.value
-        return found, drifts, lights
+        corrected = *correction.conversions(dtype), correction.rough, correction.plan
+        parts = []
+        for number in range(len(rows)):
+            frame, row = frames._replace(offsets=frames.offsets[number : number + 1]), rows[number : number + 1]
+            # The drifts that are taken off the stored pixels must not rest on the tracker, and neither does the light.
+            _, drifts, light = self._find(frame, plain, row, measures=True, searches=False)
+            tables = corrected if correction.fits(self._thread.work.background.samples) else plain
+            found, _, _ = self._find(frame, tables, spare_row := row.copy(), measures=False, searches=True)
+            found["frame"] = number
+            row["flags"] |= spare_row["flags"] & RowFlag.STREAK.value
+            parts.append((found, drifts, light))
+        found, drifts, lights = map(np.concatenate, zip(*parts, strict=True))
+        return found.astype(FOUND, copy=False), drifts, lights
 
     def _find(
         self, frames: Raw, tables: _Tables, rows: Table, *, measures: bool, searches: bool

@@ -34,18 +34,29 @@ _SHELLS = 16
 _TILES = 8  # Along each side of the frame.
 _CHANCE_CHI_SQUARED = 50  # Of so many shells, once in 100,000 frames.
 _SMALL_SHARE = 0.1  # Of the background. Photons that are shared between pixels still show a third of it.
+_UNMEASURED_PHOTONS = 2 * DARK_PHOTONS  # Stands for light that is there, but whose amount the frame does not show.
 _GLANCE_SAMPLES, _DARK_SAMPLES = 512, 4096
 _PAST_FRAMES = 3  # One for each factor of the third moment.
-# Of the variance of a steady pattern, the shells' means hold more than this for a ring, and less for a step.
-_RADIAL_SHARE = 0.15
+# Noise alone gives a tile half the variance of its pixels' changes. One with more than this share holds a step.
+_STEP_SHARE = 0.75
 _SURE_ERRORS = 3.0  # A third moment of so many standard errors is no chance.
+
+
+_SUMS = np.dtype(
+    [
+        *((name, "<f8") for name in ("count", "pixels", "squares", "bins", "bin_squares", "pixels_by_bins")),
+        ("changes", "<f8", _PAST_FRAMES),  # Since each past frame.
+        ("has_step", "?"),
+    ],
+    align=True,
+)
 
 
 class Regions(NamedTuple):
     """A division of the background's sample, and room to work."""
 
     region: Array  # Of each place in the sample, or -1.
-    sums: Array  # (regions, 6): count, sum, sum of squares, and the summed changes since each past frame.
+    sums: Array  # One _SUMS for each region.
     shells: Array  # (shells, 2): count, and sum less the regions' means.
     past: Array  # (_PAST_FRAMES, places): the samples of the last faint frames that this thread has seen.
     n_seen: Array  # Its one element counts those frames.
@@ -59,7 +70,7 @@ def tiles_of(plan: Plan, panel: Array) -> Regions:
     numbers = np.where(panel < 0, -1, np.unique(labels, return_inverse=True)[1]).astype(np.int32)
     past = np.full((_PAST_FRAMES, min(_DARK_SAMPLES + len(plan.bin_share), len(panel))), np.nan, np.float32)
     return Regions(
-        numbers, np.zeros((numbers.max() + 1, 6)), np.zeros((_SHELLS, 2)), past, np.zeros(1, np.int64)
+        numbers, np.zeros(numbers.max() + 1, _SUMS), np.zeros((_SHELLS, 2)), past, np.zeros(1, np.int64)
     )
 
 
@@ -75,9 +86,8 @@ def measure_light(background: Background, row: Any, tiles: Regions, light: Any) 
     if changing < light["variance"]:
         if most > DARK_PHOTONS:
             most = min(most, _most_photons(background, noise, small, changing, tiles))
-        row["solvent"] = min(
-            row["solvent"], most
-        )  # At once, or the pattern would pass for the ring of a jet.
+        # At once, or the pattern would pass for the ring of a jet.
+        row["solvent"] = min(row["solvent"], most)
     light["most_photons"] = most
     oldest = tiles.past[tiles.n_seen[0] % _PAST_FRAMES]
     for slot in range(0, len(oldest), WIDTH):
@@ -102,7 +112,7 @@ def _most_photons(
     if changing == np.inf:
         return max(photons, 0.0)
     # Light in the past frames makes the moment less sure. And that of blurred photons is far below their number.
-    return max(photons, 0.0) + (2 * DARK_PHOTONS if photons > _SURE_ERRORS * error else error)
+    return max(photons, 0.0) + (_UNMEASURED_PHOTONS if photons > _SURE_ERRORS * error else error)
 
 
 @step()
@@ -132,21 +142,22 @@ def _variance_of_changes(background: Background, noise: float, past: Array) -> f
 def _moments(
     background: Background, n_samples: int, noise: float, within: float, changing: float, room: Regions
 ) -> tuple[float, float, bool]:
-    """Of about so many samples: the third moment, its error if there is a past, and whether the profile is flat.
+    """Of about so many samples: the third moment, its error, and whether the profile is flat.
 
     All is about each region's mean, without spots and hot pixels. With a past, the moment is the mean product of a
     pixel's three changes. A steady pedestal cancels in that, and the noise of the past frames averages to nothing.
-    For the profile, each region is then scaled down to the variance `changing`, so that the few with a step do not
-    decide (journal/pedestal-tracking.md).
+    The regions that hold a step are then left out of the profile (journal/pedestal-tracking.md).
     """
     samples, n_bins, reach = background.samples, len(background.mean), 2 + 6 * noise
-    sums, shells, past, has_past = room.sums, room.shells, room.past, changing < np.inf
-    for table in sums, shells:
-        for at in range(len(table)):
-            for column in range(table.shape[1]):
-                table[at, column] = 0
-    count = cubes = sixths = 0.0
-    squares = weighted = steady = 0.0  # As they are, scaled down, and the steady part of the scaled ones.
+    shells, past, has_past = room.shells, room.past, changing < np.inf
+    for shell in range(_SHELLS):
+        shells[shell, 0] = shells[shell, 1] = 0
+    for sums in room.sums:
+        sums["count"] = sums["pixels"] = sums["squares"] = 0
+        sums["bins"] = sums["bin_squares"] = sums["pixels_by_bins"] = 0
+        for frame in range(_PAST_FRAMES):
+            sums["changes"][frame] = 0
+    count = cubes = sixths = in_profile = squares = 0.0
     for has_means in False, True:
         for first in range(0, min(n_samples, len(samples)), n_bins):
             for b in range(n_bins):
@@ -156,34 +167,48 @@ def _moments(
                     continue
                 if has_past and not abs(pixel - (past[0, slot] + past[1, slot] + past[2, slot]) / 3) < reach:
                     continue
+                sums = room.sums[region]
                 if not has_means:
-                    sums[region, 0] += 1
-                    sums[region, 1] += pixel
+                    sums["count"] += 1
+                    sums["pixels"] += pixel
                     if has_past:
-                        sums[region, 2] += pixel**2
+                        sums["squares"] += pixel**2
+                        sums["bins"] += b
+                        sums["bin_squares"] += b**2
+                        sums["pixels_by_bins"] += pixel * b
                         for frame in range(_PAST_FRAMES):
-                            sums[region, 3 + frame] += pixel - past[frame, slot]
+                            sums["changes"][frame] += pixel - past[frame, slot]
                     continue
-                mean = sums[region, 1] / sums[region, 0]
-                value = pixel - mean
-                cube, scaled = value**3, value
+                value = pixel - sums["pixels"] / sums["count"]
+                cube = value**3
                 if has_past:
-                    weight = changing / max(sums[region, 2] / sums[region, 0] - mean**2, changing)
-                    cube, scaled = 1.0, value * math.sqrt(weight)
+                    cube = 1.0
                     for frame in range(_PAST_FRAMES):
-                        cube *= pixel - past[frame, slot] - sums[region, 3 + frame] / sums[region, 0]
-                    sixths, steady = sixths + cube**2, steady + (1 - weight) * scaled**2
-                count, cubes = count + 1, cubes + cube
-                squares, weighted = squares + value**2, weighted + scaled**2
-                shell = b * _SHELLS // n_bins
-                shells[shell, 0] += 1
-                shells[shell, 1] += scaled
+                        cube *= pixel - past[frame, slot] - sums["changes"][frame] / sums["count"]
+                count, cubes, sixths = count + 1, cubes + cube, sixths + cube**2
+                if not sums["has_step"]:
+                    in_profile, squares = in_profile + 1, squares + value**2
+                    shell = b * _SHELLS // n_bins
+                    shells[shell, 0] += 1
+                    shells[shell, 1] += value
+        if not has_means:
+            for sums in room.sums:
+                sums["has_step"] = has_past and _variance_about_slope(sums) > _STEP_SHARE * changing
     count, between = max(count, 1.0), 0.0
     for shell in range(_SHELLS):
         between += shells[shell, 1] ** 2 / max(shells[shell, 0], 1.0)
-    allowed = _CHANCE_CHI_SQUARED * weighted / count + _RADIAL_SHARE * steady
-    allowed += within**2 * count * (weighted / squares if squares else 1.0)
+    allowed = _CHANCE_CHI_SQUARED * squares / max(in_profile, 1.0) + within**2 * in_profile
     return cubes / count, math.sqrt(sixths) / count, between <= allowed
+
+
+@step()
+def _variance_about_slope(sums: Any) -> float:
+    """That of a region's pixels about a straight line along the radius. Smooth light follows one, and a step cannot."""
+    count = sums["count"]
+    of_pixels = sums["squares"] - sums["pixels"] ** 2 / count
+    of_bins = sums["bin_squares"] - sums["bins"] ** 2 / count
+    of_both = sums["pixels_by_bins"] - sums["pixels"] * sums["bins"] / count
+    return (of_pixels - of_both**2 / max(of_bins, 1.0)) / max(count - 2, 1.0)  # type: ignore[no-any-return]
 
 
 @kernel(nogil=False)
@@ -191,5 +216,8 @@ def note_light(rows: Table, lights: Table) -> None:
     """Leave only light in the rows' background and ring."""
     for number, row in enumerate(rows):
         light = lights[number]
+        # A level below zero is the pedestal's, and may hide light just as one above zero may pass for it.
+        if row["background"] < -DARK_PHOTONS and light["variance"] < _MOST_READ_VARIANCE:
+            row["background"] = _UNMEASURED_PHOTONS
         row["background"] = min(row["background"], light["most_photons"])
         row["solvent"] = min(row["solvent"], light["most_photons"])

@@ -2,10 +2,13 @@
 
 Left in, such a drift passes for light with the noise of light, and hides weak spots. A pixel's own past shows it: on a
 faint background, the lowest value to which the pixel keeps returning is that of no photon. A small sample of the pixels
-is watched all the time. Only when it shows such a drift are all pixels measured, on a few dozen blanks.
+is watched all the time. Only when it shows such a drift are all pixels measured, on a few dozen frames.
 
-The result only helps the search. Stored pixels never depend on it, so a wrong one cannot spoil them. Each measurement
-starts afresh, so errors cannot add up (journal/pedestal-tracking.md).
+A pixel is always compared with another of its module at the same distance from the beam. Both have the same light and
+the same drift of the whole module, so what sets them apart is an uneven drift.
+
+The result only helps the search, and only in frames that do not contradict it. Stored pixels never depend on it. Each
+measurement starts afresh, so errors cannot add up (journal/pedestal-tracking.md).
 """
 
 import threading
@@ -13,7 +16,6 @@ from typing import Any
 
 import numpy as np
 
-from beamloop.model.records import Table
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, sample_conversion
 from beamloop.science.reduction.peaks.plan import Plan, code_starts
 from beamloop.science.reduction.photons import Array, Conversion, Converter
@@ -25,16 +27,16 @@ LOOKS_A_MEASUREMENT = 24
 
 _SAME_PHOTONS = 0.5  # Values this close have the same number of photons.
 _RUN = 4  # The sample has runs of so many neighbours, so that lone warm pixels do not count.
-_MOST_RUNS, _PIXELS_A_RUN = 1024, 64
+_MOST_PAIRS, _PIXELS_A_PAIR = 1024, 64
 _MOSTLY = 0.5  # Photon noise gives a pixel any count but zero in at most 37% of the frames.
-_LEAST_DRIFTED_SHARE, _LEAST_DRIFTED_RUNS = 0.005, 3
+_LEAST_DRIFTED_SHARE, _LEAST_DRIFTED_PAIRS = 0.005, 3
 # The correction fades out as the share of frames without a photon falls from the first to the second of these, which
 # is at 1.2 to 1.9 photons a pixel. An abrupt end would be a new step, and brighter light hides the drift anyway.
 _FULL_SHARE, _NO_SHARE = 0.3, 0.15
 _SMOOTHED_PIXELS = 15
 _LEAST_RETURNS = 3  # Under the spot of a crystal that stays in the beam, the lowest value seldom recurs.
 _CACHED_PIXELS = 1 << 17
-_SLOWEST = 64  # While corrections do not help, the looks grow rarer up to this factor.
+_SURE_ERRORS = 3.0  # A majority of so many standard errors is no chance.
 
 
 class LowestLevels:
@@ -65,9 +67,9 @@ class LowestLevels:
 
 
 class Correction:
-    """The tables of the search, for a pedestal that has drifted by so many `photons`."""
+    """The tables of the search, for a pedestal that has drifted by so many `photons`. `is_sure` marks the best known."""
 
-    def __init__(self, converter: Converter, plan: Plan, photons: Array) -> None:
+    def __init__(self, converter: Converter, plan: Plan, photons: Array, is_sure: Array) -> None:
         self._converter, self._pedestal = converter, converter.pedestal.copy()
         self._pedestal[0] += np.nan_to_num(photons / converter.scale[0])
         # Codes of another type would have to be compiled anew.
@@ -75,6 +77,22 @@ class Correction:
         self.plan = plan._replace(code_start=code_starts(self.rough.pedestal, *plan.bins.shape))
         self.drifted_pixels = int(np.count_nonzero(abs(photons) > DRIFT_PHOTONS))
         self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
+        slots = np.flatnonzero((plan.slot_pixel >= 0) & is_sure[plan.slot_pixel])
+        pairs = slots[_alike_pairs(plan.slot_pixel[slots], plan)]
+        steps = np.subtract(*photons[plan.slot_pixel[pairs]])
+        differ = abs(steps) > DRIFT_PHOTONS
+        self._pairs, self._steps = pairs[:, differ], steps[differ]
+        self._modules = plan.module_map[plan.slot_pixel[self._pairs[0]]]
+        self._chance = _SURE_ERRORS * np.sqrt(np.bincount(self._modules))
+
+    def fits(self, samples: Array) -> bool:
+        """Whether every module of a frame still has this drift. `samples` are its background's, uncorrected.
+
+        Each pair of pixels that the correction sets apart has a vote: is its difference nearer to that, or to none?
+        """
+        apart = np.subtract(*samples[self._pairs])
+        votes = np.nan_to_num(np.sign(abs(apart) - abs(apart - self._steps)))
+        return bool((np.bincount(self._modules, votes) >= -self._chance).all())
 
     def conversions(self, dtype: np.dtype[Any]) -> tuple[Conversion, Conversion]:
         """That of the frame, and that of the background's sample."""
@@ -90,13 +108,15 @@ class PedestalTracker:
     def __init__(self, converter: Converter, plan: Plan) -> None:
         self.correction: Correction | None = None
         self._converter, self._plan = converter, plan
-        size = converter.usable.size
-        n_runs = min(_MOST_RUNS, size // _PIXELS_A_RUN)
-        runs = np.sort(np.random.default_rng(0).choice(size // _RUN, n_runs, replace=False))
-        self._watched = (_RUN * runs[:, np.newaxis] + np.arange(_RUN)).ravel()
+        random, size = np.random.default_rng(0), converter.usable.size
+        runs = _RUN * random.choice(size // _RUN, min(size // _RUN, 64 * _MOST_PAIRS), replace=False)
+        runs = runs[converter.usable.ravel()[runs + _RUN // 2]]
+        pairs = runs[_alike_pairs(runs + _RUN // 2, plan)]
+        pairs = random.permutation(pairs, axis=1)[:, : min(_MOST_PAIRS, size // _PIXELS_A_PAIR)]
+        self._watched = (pairs[..., np.newaxis] + np.arange(_RUN)).ravel()
         self._levels = LowestLevels(len(self._watched))
         self._measures_all = False
-        self._last_frame, self._n_looks, self._slowdown = 0, 0, 1
+        self._last_frame, self._n_looks = 0, 0
         self._busy = threading.Lock()
 
     def alarms(self) -> list[str]:
@@ -107,55 +127,57 @@ class PedestalTracker:
             "The search for peaks allows for that, but stored pixels keep it. Take new dark frames."
         ]
 
-    def learn(self, images: Any, rows: Table, rate_hz: float | None) -> None:
-        """Look at one of these frames, if it is time to. Their rows must say which are hits."""
+    def learn(self, images: Any, first_frame: int, rate_hz: float | None) -> None:
+        """Look at one of these frames, if it is time to. Hits serve as well as blanks, since spots only add photons."""
         if not len(self._converter.pedestal):
             return
-        frame = int(rows["frame"][0])
         # The gaps vary, so that the looks do not keep in step with a pattern of pulses.
-        gap = self._slowdown * (rate_hz or 1000) / LOOKS_A_SECOND + self._n_looks % 3
-        if abs(frame - self._last_frame) < gap or not self._busy.acquire(blocking=False):
+        gap = (rate_hz or 1000) / LOOKS_A_SECOND + self._n_looks % 3
+        if abs(first_frame - self._last_frame) < gap or not self._busy.acquire(blocking=False):
             return
         try:
-            places = np.flatnonzero(rows["n_peaks"] == 0) if self._measures_all else range(len(rows))
-            if len(places):
-                self._last_frame, self._n_looks = frame, self._n_looks + 1
-                place = places[self._n_looks % len(places)]
-                self._look(images[place] if isinstance(images, list) else np.asarray(images)[place])
+            self._last_frame, self._n_looks = first_frame, self._n_looks + 1
+            place = self._n_looks % len(images)
+            self._look(images[place] if isinstance(images, list) else np.asarray(images)[place])
         finally:
             self._busy.release()
 
     def _look(self, image: Array) -> None:
-        correction, pixels = self.correction, slice(None) if self._measures_all else self._watched
-        conversion = (
-            correction.conversions(image.dtype)[0] if correction else self._converter.conversion(image.dtype)
-        )
-        self._levels.add(image.ravel(), conversion, pixels)
+        plain, correction = self._converter.conversion(image.dtype), self.correction
+        if self._measures_all:
+            self._levels.add(image.ravel(), plain, slice(None))
+        else:
+            in_force = correction.conversions(image.dtype)[0] if correction else plain
+            self._levels.add(image.ravel(), in_force, self._watched)
         if self._levels.n_frames < LOOKS_A_MEASUREMENT:
             return
         if self._measures_all:
-            drift = _drift_of_each_pixel(self._levels, self._plan)
-            if np.mean(abs(drift) > DRIFT_PHOTONS) > _LEAST_DRIFTED_SHARE / 2:
-                self.correction = Correction(self._converter, self._plan, drift)
-            self._measures_all, self._slowdown = False, min(2 * self._slowdown, _SLOWEST)
-        elif _is_uneven(self._levels, self._plan.module_map[self._watched[::_RUN]]):
-            # One that no longer fits may turn every frame into a hit, and so leave no blanks to measure.
-            self.correction, self._measures_all = None, True
-        else:
-            self._slowdown = 1
+            drift, is_sure = _drift_of_each_pixel(self._levels, self._plan)
+            has_drifted = np.mean(abs(drift) > DRIFT_PHOTONS) > _LEAST_DRIFTED_SHARE / 2
+            self.correction = Correction(self._converter, self._plan, drift, is_sure) if has_drifted else None
+        self._measures_all = not self._measures_all and _is_uneven(self._levels)
         self._levels = LowestLevels(image.size if self._measures_all else len(self._watched))
 
 
-def _is_uneven(levels: LowestLevels, modules: Array) -> bool:
-    """Whether enough of the sample's runs rest at another level than most of their module."""
-    is_known = (levels.returns > _MOSTLY * levels.n_frames).reshape(-1, _RUN).all(1)
-    photons, modules = np.median(levels.photons.reshape(-1, _RUN)[is_known], axis=1), modules[is_known]
-    apart = abs(photons - _medians(photons, modules, modules.max(initial=0) + 1)[modules]) > DRIFT_PHOTONS
-    return bool(apart.sum() >= max(_LEAST_DRIFTED_RUNS, _LEAST_DRIFTED_SHARE * is_known.size))
+def _alike_pairs(pixels: Array, plan: Plan) -> Array:
+    """(2, pairs) of places in `pixels`. The two of a pair share their module and their radial bin."""
+    order = np.random.default_rng(0).permutation(len(pixels))
+    kinds = plan.module_map[pixels].astype(np.int64) * len(plan.bin_share) + plan.bins.ravel()[pixels]
+    order = order[np.argsort(kinds[order], kind="stable")]
+    pairs = order[: len(order) // 2 * 2].reshape(-1, 2).T
+    return np.asarray(pairs[:, kinds[pairs[0]] == kinds[pairs[1]]])
 
 
-def _drift_of_each_pixel(levels: LowestLevels, plan: Plan) -> Array:
-    """In photons, apart from that of its whole module, which each frame shows by itself."""
+def _is_uneven(levels: LowestLevels) -> bool:
+    """Whether the two runs of enough of the watched pairs rest at different levels."""
+    is_known = (levels.returns > _MOSTLY * levels.n_frames).reshape(2, -1, _RUN).all((0, 2))
+    apart = np.subtract(*np.median(levels.photons.reshape(2, -1, _RUN), axis=2))
+    n_apart = np.count_nonzero(is_known & (abs(apart) > DRIFT_PHOTONS))
+    return n_apart >= max(_LEAST_DRIFTED_PAIRS, _LEAST_DRIFTED_SHARE * len(apart))
+
+
+def _drift_of_each_pixel(levels: LowestLevels, plan: Plan) -> tuple[Array, Array]:
+    """In photons, apart from that of its whole module, which each frame shows by itself. And where it is sure."""
     from scipy import ndimage  # It is slow to import, and few detectors need it.
 
     def smoothed(values: Array) -> Array:
@@ -168,7 +190,7 @@ def _drift_of_each_pixel(levels: LowestLevels, plan: Plan) -> Array:
     known = np.flatnonzero(weight == 1)
     known = known[:: 1 + len(known) // 65536]
     usual = _medians(levels.photons[known], modules[known], modules.max() + 1)
-    return np.asarray(weight * np.nan_to_num(levels.photons - usual[modules]), np.float32)
+    return np.asarray(weight * np.nan_to_num(levels.photons - usual[modules]), np.float32), weight == 1
 
 
 def _medians(photons: Array, modules: Array, n_modules: int) -> Array:
