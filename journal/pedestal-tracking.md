@@ -135,6 +135,15 @@ Making the table again showed an older fault, which the first one had missed: a 
 
 | Frames called dark, in %, of 90 | No step | A high step: before, now | A low step: before, now |
 |---|---|---|---|
-TABLE
+| Dark, the worst of four series | 100 | 93, 97 | 100, 97 |
+| Sharp ring of 0.02 photons | 0 | 7, 7 | 100, 2 |
+| Sharp ring of 0.15 | 0 | 2, 2 | 83, 0 |
+| Ring of 0.15, blurred by 0.7 pixels | 13 | 12, 12 | 83, 9 |
+| Ring of 0.15, blurred by 2 | 32 | 76, 51 | 84, 41 |
+| Air scatter of 0.15, blurred by 2 | 4 | 51, 19 | 69, 13 |
+| Even light of 0.15, blurred by 2 | 76 | 92, 88 | 93, 73 |
 
-So light that is blurred by 2 pixels is still called dark more often with a step than without. A test of the tiles' radial slopes would be more sensitive than that of the shells' means. It was not built, since a sloping pedestal would pass it sooner too.
+The first cure for low steps gave each frame a lower bound on its photons, from the third moment. It left the sharp ring of 0.02 at 21%, and the ring that is blurred by 0.7 at 73%.
+Judging a level below zero like one above it is simpler, and did better.
+
+Light that is blurred by 2 pixels is still called dark more often with a step than without. A test of the tiles' radial slopes would be more sensitive than that of the shells' means. It was not built, since a sloping pedestal would pass it sooner too.

@@ -49,13 +49,18 @@ def tracker():
 
 
 def light():
-    rng, (rows, columns) = np.random.default_rng(int(sys.argv[2]) if sys.argv[2:] else 0), np.indices(PANELS.shape)
+    rng, (rows, columns) = (
+        np.random.default_rng(int(sys.argv[2]) if sys.argv[2:] else 0),
+        np.indices(PANELS.shape),
+    )
     lights = {"dark": 0 * AIR}
     for level in 0.02, 0.15:
         lights |= {f"ring {level}": water(PANELS, level / 7, level), f"air {level}": AIR * level / AIR.mean()}
         lights[f"even {level}"] = level + 0 * AIR
     lights["ring 1"] = water(PANELS, 0.1, 1)
-    print("Frames called dark, in %: without a step / with a high one / with a low one, at blurs of 0, 0.35, 0.7 and 2 pixels")
+    print(
+        "Frames called dark, in %: without a step / with a high one / with a low one, at blurs of 0, 0.35, 0.7 and 2 pixels"
+    )
     for name, mean in lights.items():
         cells = []
         for blur in 0, 0.35, 0.7, 2:
@@ -63,9 +68,15 @@ def light():
             for sign in 0, 1, -1:
                 reducer, dark = Reducer(PANELS), []
                 for _ in range(30):
-                    top, left, height, width = rng.integers(-60, 200, 2).tolist() + rng.integers(70, 300, 2).tolist()
-                    part = (rows >= top) & (rows < top + height) & (columns >= left) & (columns < left + width)
-                    photons = [ndimage.gaussian_filter(rng.poisson(mean).astype("f4"), blur) for _ in range(6)]
+                    top, left, height, width = (
+                        rng.integers(-60, 200, 2).tolist() + rng.integers(70, 300, 2).tolist()
+                    )
+                    part = (
+                        (rows >= top) & (rows < top + height) & (columns >= left) & (columns < left + width)
+                    )
+                    photons = [
+                        ndimage.gaussian_filter(rng.poisson(mean).astype("f4"), blur) for _ in range(6)
+                    ]
                     frames = rng.normal(np.array(photons) + sign * part * rng.uniform(0.1, 1.5), 0.07)
                     found = reducer.reduce(1, frames.astype("f4"), numbered(6, 0)).rows
                     dark += (found["background"][3:] < DARK_PHOTONS).tolist()

@@ -106,7 +106,10 @@ def test_a_pedestal_that_keeps_jumping_is_measured_as_soon_as_ever():
 def test_a_drift_is_measured_though_every_frame_is_a_hit():
     detector = Detector()
     for _ in range(SETTLED):
-        assert detector.run(add_spots(FAINT, scattered(detector.rng, MODULES.shape, 30), 200), 0.9 * PART, 1) > 20
+        assert (
+            detector.run(add_spots(FAINT, scattered(detector.rng, MODULES.shape, 30), 200), 0.9 * PART, 1)
+            > 20
+        )
     assert detector.weak_spots_found(0.9 * PART) == pytest.approx(Detector().weak_spots_found(0), rel=0.05)
 
 
@@ -115,7 +118,9 @@ def test_a_drift_is_measured_though_every_frame_is_a_hit():
 def test_a_ring_of_blurred_photons_does_not_pass_for_a_drift(blur, ring):
     detector, mean = Detector(), water(MODULES, ring / 20, ring)
     for _ in range(2 * SETTLED):
-        detector.take(detector.words(ndimage.gaussian_filter(detector.rng.poisson(mean).astype(float), blur), 0))
+        detector.take(
+            detector.words(ndimage.gaussian_filter(detector.rng.poisson(mean).astype(float), blur), 0)
+        )
         assert not detector.has_noticed()
 
 

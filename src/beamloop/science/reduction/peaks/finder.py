@@ -135,7 +135,10 @@ class PeakFinder:
         corrected = *correction.conversions(dtype), correction.rough, correction.plan
         parts = []
         for number in range(len(rows)):
-            frame, row = frames._replace(offsets=frames.offsets[number : number + 1]), rows[number : number + 1]
+            frame, row = (
+                frames._replace(offsets=frames.offsets[number : number + 1]),
+                rows[number : number + 1],
+            )
             # The drifts that are taken off the stored pixels must not rest on the tracker, and neither does the light.
             _, drifts, light = self._find(frame, plain, row, measures=True, searches=False)
             tables = corrected if correction.fits(self._thread.work.background.samples) else plain

@@ -34,7 +34,9 @@ _SHELLS = 16
 _TILES = 8  # Along each side of the frame.
 _CHANCE_CHI_SQUARED = 50  # Of so many shells, once in 100,000 frames.
 _SMALL_SHARE = 0.1  # Of the background. Photons that are shared between pixels still show a third of it.
-_UNMEASURED_PHOTONS = 2 * DARK_PHOTONS  # Stands for light that is there, but whose amount the frame does not show.
+_UNMEASURED_PHOTONS = (
+    2 * DARK_PHOTONS
+)  # Stands for light that is there, but whose amount the frame does not show.
 _GLANCE_SAMPLES, _DARK_SAMPLES = 512, 4096
 _PAST_FRAMES = 3  # One for each factor of the third moment.
 # Noise alone gives a tile half the variance of its pixels' changes. One with more than this share holds a step.
