@@ -25,8 +25,17 @@ def tracker():
     ]:
         detector = Detector()
         detector.run(FAINT, before)
-        print(name, "| spots", detector.weak_spots_found(after), "untracked", Detector().weak_spots_found(after),
-              "| false peaks", detector.run(FAINT, after, 20).sum(), "untracked", Detector().run(FAINT, after, 20).sum())  # fmt: skip
+        print(
+            name,
+            "| spots",
+            detector.weak_spots_found(after),
+            "untracked",
+            Detector().weak_spots_found(after),
+            "| false peaks",
+            detector.run(FAINT, after, 20).sum(),
+            "untracked",
+            Detector().run(FAINT, after, 20).sum(),
+        )
     detector = Detector()
     for turn in range(10):
         detector.run(FAINT, 0.9 * (PART if turn % 2 else other), 100 << min(turn, 6))
@@ -44,8 +53,10 @@ def tracker():
                     photons = detector.rng.poisson(water(MODULES, ring / 20, ring)).astype(float)
                     words = detector.words(ndimage.gaussian_filter(photons, blur), step * PART)
                     peaks.append(detector.take(words).rows["n_found"].item())
-                print(f"blur {blur} ring {ring} step {step} | alarm {detector.has_noticed()}",
-                      f"| false peaks a frame: first {np.mean(peaks[:40]):.2f} last {np.mean(peaks[-100:]):.2f}")  # fmt: skip
+                print(
+                    f"blur {blur} ring {ring} step {step} | alarm {detector.has_noticed()}",
+                    f"| false peaks a frame: first {np.mean(peaks[:40]):.2f} last {np.mean(peaks[-100:]):.2f}",
+                )
 
 
 def light():
@@ -58,9 +69,7 @@ def light():
         lights |= {f"ring {level}": water(PANELS, level / 7, level), f"air {level}": AIR * level / AIR.mean()}
         lights[f"even {level}"] = level + 0 * AIR
     lights["ring 1"] = water(PANELS, 0.1, 1)
-    print(
-        "Frames called dark, in %: without a step / with a high one / with a low one, at blurs of 0, 0.35, 0.7 and 2 pixels"
-    )
+    print("Called dark, in %: with no step / a high one / a low one, at blurs of 0, 0.35, 0.7 and 2 pixels")
     for name, mean in lights.items():
         cells = []
         for blur in 0, 0.35, 0.7, 2:

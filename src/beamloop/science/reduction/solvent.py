@@ -63,7 +63,7 @@ class SolventRing:
     """Remembers how high the ring has been. A sample without a ring is not reported as absent after ten hits."""
 
     def __init__(self, n_pixels: int, *, calibrated: bool = False) -> None:
-        """`n_pixels` counts those that no mask hides. A mask changes the height, so one holds only for the same `view`."""
+        """`n_pixels` counts those that no mask hides. A mask changes the height, which holds for one `view`."""
         self._shell_pixels, self.view = n_pixels / _SHELLS, (n_pixels, calibrated)
         self._state = np.zeros(1, _STATE)
         self._told: RingHeight | None = None

@@ -67,7 +67,7 @@ class LowestLevels:
 
 
 class Correction:
-    """The tables of the search, for a pedestal that has drifted by so many `photons`. `is_sure` marks the best known."""
+    """The search's tables for a pedestal that has drifted by so many `photons`. Only `is_sure` pixels check it."""
 
     def __init__(self, converter: Converter, plan: Plan, photons: Array, is_sure: Array) -> None:
         self._converter, self._pedestal = converter, converter.pedestal.copy()
