@@ -173,7 +173,7 @@ def _is_uneven(levels: LowestLevels) -> bool:
     is_known = (levels.returns > _MOSTLY * levels.n_frames).reshape(2, -1, _RUN).all((0, 2))
     apart = np.subtract(*np.median(levels.photons.reshape(2, -1, _RUN), axis=2))
     n_apart = np.count_nonzero(is_known & (abs(apart) > DRIFT_PHOTONS))
-    return n_apart >= max(_LEAST_DRIFTED_PAIRS, _LEAST_DRIFTED_SHARE * len(apart))
+    return bool(n_apart >= max(_LEAST_DRIFTED_PAIRS, _LEAST_DRIFTED_SHARE * len(apart)))
 
 
 def _drift_of_each_pixel(levels: LowestLevels, plan: Plan) -> tuple[Array, Array]:
