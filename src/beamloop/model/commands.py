@@ -47,9 +47,8 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     reindex: Reindex | None = None
     # Takes back the command with this id. The reply is that command's: a rejection, unless it was accepted before.
     withdraw: bool = False
-    across_series: bool = (
-        False  # With `stop`: epochs in which nobody has moved anything do not make it outdated.
-    )
+    # With `set`, `step` or `stop`: epochs in which nobody has moved anything do not make it outdated.
+    across_series: bool = False
     # How many commands had been decided when it was issued. A move is rejected if a stop has come since.
     decisions: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | None = None
     only: str | None = (
@@ -69,7 +68,8 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
     id: str
     order: int | None = None
     reason: str | None = None
-    epoch: int | None = None  # On a rejection, the current epoch.
+    # On a rejection, the current epoch. On acceptance, the epoch that a move has ended, if it named an earlier one.
+    epoch: int | None = None
     code: RejectionCode | None = None  # The kind of a rejection. Its `reason` may be reworded.
 
 
