@@ -23,7 +23,20 @@ DEFAULT_COUNTER_LAG_S = 0.25
 _FLOW_WORDS = frozenset(
     {"buffer", "concentration", "dilution", "flow", "flowrate", "ligand", "mixing", "substrate"}
 )
+_DETECTOR_KNOB = re.compile(r"distance_mm|(detector|det|camera_length|clen)(_\w+)?")
+# A delay in longer units, or of something else, may be a mixer's, which moves the nozzle.
+_TIMING_KNOB = re.compile(r"(pump|laser|pump_probe)_delay(_\w+)?|delay_(fs|ps|ns)")
 _RECORD = re.compile(r"[^\s.]+")
+
+
+KnobKind = Literal["detector", "timing", "jet"]
+
+
+def usual_kind(knob: str) -> KnobKind:
+    """The kind of a knob that declares none. Any name that is not known may touch the jet."""
+    if _DETECTOR_KNOB.fullmatch(knob.lower()):
+        return "detector"
+    return "timing" if _TIMING_KNOB.fullmatch(knob.lower()) else "jet"
 
 
 def split_ioc(ioc: str) -> tuple[str, int | None]:
@@ -46,11 +59,12 @@ class KnobConfig(Section, frozen=True):
     start: float | str | None = None  # A manual knob's value until it is first set.
     # Whether frames that were taken at its different values belong to one data set. None: only `ALIGNMENT_KNOBS` do.
     alignment: bool | None = None
-    # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long. None: it is learnt.
-    # A declaration makes the knob's verdicts about twice as quick, and one of 0 its trials too. There is none by
-    # default, since one that is too short gives false calls. Declare it if you know it. See journal/upsets-by-knob.md.
+    # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long, whatever the `kind` is.
+    # None: `beamloop commission` has measured it, or else a cautious wait holds. See journal/knob-kinds.md.
     upset_s: Seconds | None = None
     ioc: str | None = None  # The address of the IOC that has `pv`: see `split_ioc`.
+    # Only a knob of the kind "jet" can upset the jet. None: see `usual_kind`.
+    kind: KnobKind | None = None
 
     @property
     def declared_lag_s(self) -> float:
@@ -85,6 +99,11 @@ def same_position(first: float | str, second: float | str, tolerance: float) -> 
 def _sets_flow(knob: str) -> bool:
     """`sample` counts only as a whole name, since one such as `sample_x` is a stage's."""
     return knob.lower() == "sample" or not _FLOW_WORDS.isdisjoint(re.findall("[a-z]+", knob.lower()))
+
+
+def _with_upset_of_its_kind(name: str, knob: KnobConfig) -> KnobConfig:
+    is_harmless = knob.upset_s is None and (knob.kind or usual_kind(name)) != "jet"
+    return msgspec.structs.replace(knob, upset_s=0.0) if is_harmless else knob
 
 
 class InstrumentConfig(Section, frozen=True):
@@ -122,7 +141,13 @@ class InstrumentConfig(Section, frozen=True):
         """
         return tuple(name for name, knob in self.knobs.items() if knob.lag_s is None and _sets_flow(name))
 
+    def declared_upset_s(self, name: str) -> float | None:
+        """How long a move of this knob or reduction setting can upset the jet. None if only a measurement can tell."""
+        return self.knobs[name].upset_s if name in self.knobs else 0.0
+
     def __post_init__(self) -> None:
+        knobs = {name: _with_upset_of_its_kind(name, knob) for name, knob in self.knobs.items()}
+        msgspec.structs.force_setattr(self, "knobs", knobs)
         for address in filter(None, (*self.counters, self.motors)):
             split_address(address)
         if len(set(self.counters)) < len(self.counters):
