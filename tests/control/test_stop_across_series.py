@@ -1,4 +1,6 @@
-"""A stop is not outrun by a detector that is armed again and again."""
+"""A command is not outrun by a detector that is armed again and again."""
+
+import asyncio
 
 import pytest
 
@@ -23,7 +25,7 @@ def test_a_stop_may_be_meant_for_the_series_that_follow(across_series, status):
     bench.run(story)
 
 
-def test_it_is_outdated_by_any_move_and_lets_no_move_through():
+def test_it_is_outdated_by_any_move():
     bench = Bench()
 
     async def story():
@@ -31,10 +33,44 @@ def test_it_is_outdated_by_any_move_and_lets_no_move_through():
         bench.instrument.restart()
         await bench.until(lambda: bench.map.current.run > seen.run and bench.map.current.kind == "steady")
         late = {"epoch": seen.number, "across_series": True}
-        assert "outdated" in (await bench.send(set={"jet_um": 1.0}, **late)).reason
+        assert "outdated" in (await bench.send(set={"jet_um": 1.0}, epoch=seen.number)).reason
         await bench.send(set={"jet_um": 100.0})
         await bench.until(lambda: bench.map.current.kind == "transition")
         assert "outdated" in (await bench.send(stop=True, **late)).reason
         await bench.settled(bench.map.current.number)
+        assert "outdated" in (await bench.send(set={"jet_um": 1.0}, **late)).reason
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("head_start_s", [0.0, 0.02, 0.05, 0.1, 0.5])
+def test_a_program_that_arms_the_detector_for_each_step_has_every_step_accepted(head_start_s):
+    bench = Bench()
+
+    async def story():
+        for step in range(1, 6):
+            seen = bench.map.current
+            bench.instrument.restart()
+            await asyncio.sleep(head_start_s)
+            reply = await bench.send(step={"jet_um": 1.0}, epoch=seen.number, across_series=True)
+            assert reply.status == "accepted", reply
+            ended = seen.number if reply.epoch is None else reply.epoch
+            assert (await bench.settled(ended)).setting["jet_um"] == seen.setting["jet_um"] + 1, step
+            assert bench.map.epochs[ended].setting == seen.setting
+            assert bench.map.epochs[ended + 1].cause == reply.id
+
+    bench.run(story)
+
+
+def test_of_two_moves_against_one_epoch_only_one_is_carried_over():
+    bench = Bench()
+
+    async def story():
+        seen = bench.map.current
+        bench.instrument.restart()
+        await bench.until(lambda: bench.map.current.run > seen.run and bench.map.current.kind == "steady")
+        late = {"epoch": seen.number, "across_series": True}
+        replies = await asyncio.gather(*(bench.send(step={"jet_um": 1.0}, **late) for _ in range(2)))
+        assert sorted(reply.status for reply in replies) == ["accepted", "rejected"]
 
     bench.run(story)

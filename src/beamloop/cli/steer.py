@@ -88,7 +88,7 @@ def steer(
         reply = client.steer(
             targets, step=steps, stop=stop, confirm=confirm, cell=cell_text, epoch=epoch, id=command_id
         )
-        epoch = client.last_command.epoch if client.last_command else epoch
+        epoch = reply.epoch or (client.last_command.epoch if client.last_command else epoch)
         if as_json:
             print_json(reply)
         elif reply.status == "accepted":
@@ -106,7 +106,7 @@ def steer(
                 if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
                     client.wait_for_move(reply)
                 if wait:
-                    _show_verdict(client, wait, as_json)
+                    _show_verdict(client, epoch or 0, wait, as_json)
             if wait:  # A motor that stalls gives a verdict too, on the wrong setting.
                 with still_accepted(), suppress(Unreachable):
                     client.wait_for_move(reply, timeout_s=0)
@@ -310,8 +310,8 @@ def _say_what_hands_do(client: "Client", reply: Reply) -> None:
         print(f"You have confirmed {' and '.join(values)}.")
 
 
-def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
-    """Prints the result after the last command, which is the transition if the move outlasts the wait.
+def _show_verdict(client: "Client", ended: int, wait_s: float, as_json: bool) -> None:
+    """Prints the result after the epoch that the command has `ended`: the transition, if the move outlasts the wait.
 
     Raises `Unreachable` if the newest result is still from before that command.
     """
@@ -321,7 +321,7 @@ def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
         result = client.wait_for_verdict(timeout_s=wait_s)
     except Unreachable:
         result = client.current()
-        if client.last_command and result.epoch <= client.last_command.epoch:
+        if result.epoch <= ended:
             raise Unreachable("The results do not show it yet. See `beamloop status`.") from None
     against = result.verdict.against
     if as_json:

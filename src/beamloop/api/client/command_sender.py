@@ -144,7 +144,8 @@ class CommandSender:
             deadline_s, moves = time.monotonic() + timeout_s, bool(command.set or command.step)
             with self._transport.until(deadline_s if moves else math.inf):
                 decisions = self.count_decisions() if moves and dated is None else dated
-                return self._issue(replace(command, decisions=decisions), epoch, id, stops, deadline_s)
+                dated_command = replace(command, decisions=decisions, across_series=moves)
+                return self._issue(dated_command, epoch, id, stops, deadline_s)
 
         return send
 
@@ -373,10 +374,11 @@ class CommandSender:
         if reply.status != "accepted" or command.edits_data_sets:
             return
         self._own.append(command.id)
+        ended = Mark(command.epoch if reply.epoch is None else reply.epoch, command.id)
         with self._showing:
-            self.moved_from.note(Mark(command.epoch, command.id))
+            self.moved_from.note(ended)
             if command.set or command.step:  # The others may be issued against an epoch that was never shown.
-                self._shown["steady"].note(Mark(command.epoch, command.id))
+                self._shown["steady"].note(ended)
 
 
 def _withdrawal(command: Command) -> Command:

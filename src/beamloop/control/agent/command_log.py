@@ -126,7 +126,8 @@ class CommandLog:
         head.order += 1
         head.stop_only = stop_only
         head.commanded = head.commanded | targets
-        reply = Reply("accepted", command.id, head.order)
+        is_carried_over = ended.number != command.epoch and not command.stop
+        reply = Reply("accepted", command.id, head.order, epoch=ended.number if is_carried_over else None)
         if command.reindex:
             decision = self._log(command, sender, reply, "settled", {}, reindexed)
         else:

@@ -1,7 +1,7 @@
 """Whether a command is accepted. Every rejection says why, and what to do."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import Literal, NamedTuple
 
@@ -15,13 +15,14 @@ from beamloop.control.readable import MAX_CELL_BYTES, distance_in, storable_cell
 from beamloop.control.reasons import Failure, Rejected
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
 from beamloop.model.indexing import NO_CELL, Reindex
 from beamloop.model.trials import trial_behind
 
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_KNOBS = 32
 LATEST_RETURN_S = 60.0  # After a trial's last turn. By then people have got used to the setting.
+MAX_EPOCHS_CARRIED_OVER = 400  # A move that is older by more is outdated, though nothing has changed.
 SILENT_KNOBS = "readback: The knobs do not answer."
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
@@ -37,6 +38,18 @@ class Turn(NamedTuple):
     changes: str  # Who has moved what since the command's epoch.
     halted: str = ""  # Why nothing may be moved, if so.
     separate_stops: bool = False  # The gateway can halt some of its knobs and leave the others.
+    unchanged: bool = False  # Only the detector has begun epochs since the command's.
+
+
+def is_unchanged_since(epochs: Sequence[Epoch], number: int) -> bool:
+    """Whether that epoch is steady, and every later one only goes on with its setting, as when a series begins."""
+    if not max(len(epochs) - MAX_EPOCHS_CARRIED_OVER, 0) <= number < len(epochs):
+        return False
+    seen, later = epochs[number], (epoch for epoch in epochs[number + 1 :] if not epoch.out_of_turn)
+    return seen.kind == "steady" and all(
+        epoch.cause in WITHOUT_A_MOVE and not epoch.by_hand and epoch.setting == seen.setting
+        for epoch in later
+    )
 
 
 def check_size(command: Command) -> None:
@@ -90,9 +103,10 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
     check_form(command)
     if (epoch := turn.epoch) is None:
         raise Rejected("no_epoch", "There is no epoch yet. Arm the detector first.")
-    # A detector that is armed again and again could outdate each stop before its sender had heard of the last.
+    # A detector that is armed again and again could outdate each command before it arrived.
+    may_carry_over = command.stop or (bool(command.set or command.step) and turn.unchanged)
     carried_over = (
-        command.stop and command.across_series and command.epoch < epoch.number and not turn.changes
+        may_carry_over and command.across_series and command.epoch < epoch.number and not turn.changes
     )
     if command.epoch != epoch.number and not carried_over:
         problem = "is outdated" if command.epoch < epoch.number else "has not begun"

@@ -32,6 +32,7 @@ from beamloop.control.agent.rules import (
     Turn,
     check_form,
     check_size,
+    is_unchanged_since,
     kinds,
     knobs_to_stop,
     moves_motors,
@@ -46,11 +47,12 @@ from beamloop.control.readable import GEOMETRY_KNOBS
 from beamloop.control.reduction import StoredSetup
 from beamloop.control.unknown_fields import UnknownFields
 from beamloop.model.commands import Command, Decision, Reply
-from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch, Watermark
 from beamloop.model.indexing import Indexer, Indexing, Reindex
 from beamloop.model.tags import Tagging
 
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
+AWAIT_SERIES_S = 0.8  # A move waits so long for the transition that arming the detector has begun.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
@@ -199,7 +201,11 @@ class Sequencer:
         """False while a move could be accepted against an epoch that a turn by hand has ended unseen.
 
         Knobs that have only just fallen silent hold up no decision. `Clearance` then guards the move.
+        A move that holds `across_series` also waits a moment for the end of a transition in which nothing moves.
         """
+        epoch, is_move = self.timeline.epoch, bool(command.set or command.step)
+        if is_move and command.across_series and epoch and not self.steady and epoch.cause in WITHOUT_A_MOVE:
+            return now - arrived_at >= AWAIT_SERIES_S
         if not self.steady or not moves_motors(self._config, command.set | command.step):
             return True
         return self._asked_at >= arrived_at or (not self._readback and now - self._asked_at <= BLIND_S)
@@ -218,7 +224,7 @@ class Sequencer:
         halted = FALLEN.partition(": ")[2] * self.counting.bars_moves(self.catalogue.epochs, now)
         turn = Turn(
             self.timeline.epoch, self.head.move, after_decided, still, changes, halted, self._separate_stops
-        )
+        )._replace(unchanged=is_unchanged_since(self.catalogue.epochs, command.epoch))
         planned: list[corrections.Correction] = []
 
         def plan(request: Reindex) -> dict[int, int]:

@@ -127,11 +127,12 @@ async function move() {
   const typed = filled().map(([, { input }]) => [input, input.value]);
   byId("move").disabled = true;
   const fields = await formFields("Enter a new value for at least one knob.");
-  const reply = fields && (await submit(fields));
+  const reply = fields && (await submit({ ...fields, across_series: true }));
   if (reply?.status === "accepted") {
+    const ended = reply.epoch ?? fields.epoch;
     for (const [input, sent] of typed) if (input.value === sent) input.value = "";
-    seenEpoch = filled().length ? fields.epoch : null;
-    askedAgainst = manual.some((knob) => knob in fields.set) ? fields.epoch : null;
+    seenEpoch = filled().length ? ended : null;
+    askedAgainst = manual.some((knob) => knob in fields.set) ? ended : null;
   } else if (reply?.epoch > fields?.epoch && stops === stopsAtPress) {
     seenEpoch = filled().length ? reply.epoch : null;
     await pause(READ_S);
