@@ -15,7 +15,16 @@ from beamloop.model.addresses import split_address
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 RELOAD = "reload"  # Setting it to 1 brings the edge nodes' edited files into force. No steady epoch shows it.
-REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks", "lone_pixels", RELOAD)
+REDUCTION_KNOBS = (
+    "geometry",
+    "mask",
+    "calibration",
+    "min_peaks",
+    "false_peaks",
+    "lone_pixels",
+    "dead_rows",
+    RELOAD,
+)
 ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
 DEFAULT_COUNTER_LAG_S = 0.25
 # A knob with one of these words in its name changes what flows to the jet, so the beam sees its effect later.

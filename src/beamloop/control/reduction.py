@@ -48,7 +48,8 @@ from beamloop.science.energies import KnobEnergies
 from beamloop.storage.copies import places_of
 
 KEY = "reduction"
-FILES = ("geometry", "mask", "calibration")
+# A change of these builds the reducer anew from its files. `dead_rows` names no file, but adds to the mask.
+FILES = ("geometry", "mask", "calibration", "dead_rows")
 LIVE_WITHIN_S = 1.0
 POLL_S = 0.01
 MAX_ENERGIES = 128  # A frame from before them all is counted at the geometry's, and stays out of verdicts.
