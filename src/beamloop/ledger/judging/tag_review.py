@@ -4,7 +4,7 @@ A tag is weighed like a whole epoch, from its own tallies, and only when its fig
 frames comes first and is left as it is. It opens the way for those on the tags: see journal/tags.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import MutableMapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -42,11 +42,19 @@ class _Weighed:
 class TagReview:
     """Serves one review, whose history and samples it reads."""
 
-    def __init__(self, history: ShiftEvidence, samples: dict[int, Sample], config: VerdictConfig) -> None:
+    def __init__(
+        self,
+        history: ShiftEvidence,
+        samples: dict[int, Sample],
+        config: VerdictConfig,
+        packed: MutableMapping[int, bytes],
+    ) -> None:
+        """`packed` takes the tags of the epochs that are not being weighed."""
+        self._packed = packed
         self._history = history
         self._samples = samples
         self._config = config
-        self._weighed: dict[int, _Weighed | bytes] = {}
+        self._weighed: dict[int, _Weighed] = {}
         self._outdated: dict[int, dict[int, None]] = {}  # By epoch, its tags in the order of their turns.
         self._counts: dict[int, tuple[int, int]] = {}  # When they were last outdated.
         self._unpack = lru_cache(maxsize=8)(lambda packed: unpack(packed, _Weighed))
@@ -67,7 +75,7 @@ class TagReview:
             self._outdated[number] = self._outdated.get(number, {}) | dict.fromkeys(range(tags))
 
     def forget(self, number: int) -> None:
-        for known in self._weighed, self._outdated, self._counts:
+        for known in self._weighed, self._packed, self._outdated, self._counts:
             known.pop(number, None)
 
     def retire(self, number: int) -> None:
@@ -78,12 +86,11 @@ class TagReview:
         self.restore(number, packed)
 
     def checkpoint(self, number: int) -> bytes:
-        weighed = self._weighed.get(number, b"")
-        return weighed if isinstance(weighed, bytes) else pack(weighed)
+        return pack(self._weighed[number]) if number in self._weighed else self._packed.get(number, b"")
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         if checkpoint:
-            self._weighed[number] = checkpoint
+            self._packed[number] = checkpoint
 
     def figures(self, number: int, last: Sequence[TagResult]) -> list[TagResult]:
         """Each tag's intervals and contrast, without counts. The calls of the `last` figures may stand."""
@@ -130,8 +137,9 @@ class TagReview:
         }
 
     def _of(self, number: int | None) -> _Weighed | None:
-        weighed = None if number is None else self._weighed.get(number)
-        return self._unpack(weighed) if isinstance(weighed, bytes) else weighed
+        if number is None or number in self._weighed:
+            return None if number is None else self._weighed[number]
+        return self._unpack(self._packed[number]) if number in self._packed else None
 
     def _weigh(self, number: int, *, whole: bool = False) -> None:
         outdated, sample = self._outdated.get(number), self._samples.get(number)

@@ -5,7 +5,7 @@ be compared at once.
 """
 
 import dataclasses
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, MutableMapping
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -21,6 +21,7 @@ from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
 from beamloop.model.results import IndexedRate, Interval, JetStep, Verdict
+from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.counts.dropouts import dropouts_of_stay
@@ -84,6 +85,7 @@ class VerdictState:
         *,
         own_indexer: bool = False,
         memory: KnobMemory | None = None,
+        store: EpochStore | None = None,
     ) -> None:
         """With `own_indexer`, its samples' outcomes are not from the indexer that their epochs name.
 
@@ -94,10 +96,13 @@ class VerdictState:
         self._new_sample = new_sample
         self.grid = grid
         self.samples: dict[int, Sample] = {}
-        self.resting: dict[int, SampledEntries] = {}  # Epochs with shed hits that have no sample for now.
+        self.resting: MutableMapping[
+            int, SampledEntries
+        ] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
-        self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory)
-        self._tags = TagReview(self._history, self.samples, config)
+        store, name = store or EpochStore(), "hutch" if own_indexer else "centre"
+        self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory, store, name)
+        self._tags = TagReview(self._history, self.samples, config, store.mapping(f"{name} tags", bytes))
         self._so_far = SoFarReview(self._history, self.samples)
         self._outdated: set[int] = set()
         self._weighed: dict[int, _Weighed] = {}
@@ -264,6 +269,15 @@ class VerdictState:
             self._history.pack(number)
             self._tags.retire(number)
             del self.samples[number], self._weighed[number]
+
+    def sum_up(self, number: int) -> None:
+        """Work out now what searches and distant comparisons need of an epoch, so that they need not read it."""
+        self._weigh_up_to(number)
+        self._history.sum_up(number)
+
+    def without_yield(self, numbers: Table) -> Table:
+        self._weigh_up_to(self.newest)
+        return self._history.without_yield(numbers)
 
     def checkpoint(self, number: int) -> bytes:
         self._weigh_up_to(number)

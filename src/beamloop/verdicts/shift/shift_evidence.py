@@ -1,8 +1,7 @@
 """The evidence of every epoch of a shift, and the verdicts between any two of them."""
 
 import dataclasses
-from bisect import bisect_left, bisect_right, insort
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Iterator, MutableMapping
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -13,7 +12,9 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL
+from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
+from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import CONFIRM_S, Evidence, Lessons, pack, unpack
 from beamloop.verdicts.jet.reversals import Jump
@@ -21,7 +22,7 @@ from beamloop.verdicts.jet.upset import wait_for
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.best import EVIDENCE_WORK, MERIT, Field, Ranking, Search, finish, merit_of
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
-from beamloop.verdicts.shift.by_epoch import in_order, with_room
+from beamloop.verdicts.shift.by_epoch import in_order
 from beamloop.verdicts.shift.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.shift.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
 
@@ -35,6 +36,18 @@ _STATE = np.dtype(
         ("indexed", np.int32),  # The number of its `Indexed`. 0 unless it is steady and has a cell.
         ("has_merit", bool),
         ("stay_is_due", bool),
+        ("holds_is_known", bool),  # The next two are as its evidence has them.
+        ("has_yield", bool),
+        ("has_end", bool),
+        ("seconds", float),
+        ("changed_at", np.int64),  # By a count of all changes to spans and evidence.
+    ]
+)
+_COUNTERS = np.dtype(
+    [
+        ("changes", np.int64),
+        ("summed", np.int64),  # The totals are right up to this epoch.
+        ("timed", np.int64),  # And so are the starts up to this one.
     ]
 )
 
@@ -63,73 +76,93 @@ class Part(NamedTuple):
     strictness: float
 
 
-class _Holds(NamedTuple):
-    """What an epoch's evidence has, so that it need not be unpacked to find out."""
-
-    yield_: bool
-    end: bool
-
-
 class ShiftEvidence:
     """Judges epochs against each other, and remembers each one's own verdict so that its calls can stand."""
 
-    def __init__(self, config: VerdictConfig, memory: KnobMemory | None = None) -> None:
+    def __init__(
+        self,
+        config: VerdictConfig,
+        memory: KnobMemory | None = None,
+        store: EpochStore | None = None,
+        name: str = "",
+    ) -> None:
+        """It keeps what it knows of each epoch in the `store`, under this `name`."""
+        store = store or EpochStore()
         self.memory = memory or KnobMemory()
-        self.spans: dict[int, Span] = {}
-        self.standing: dict[int, Verdict] = {}
+        self.spans: MutableMapping[int, Span] = store.mapping(f"{name} spans", Span)
+        self.standing: MutableMapping[int, Verdict] = store.mapping(f"{name} verdicts", Verdict)
         self._config = config
-        self._steady: list[int] = []  # In rising order.
-        self._with_frames: list[int] = []  # Those of them whose span does not deny it.
-        self._evidence: dict[int, Evidence | bytes] = {}
+        self._steady = store.numbers(f"{name} steady")
+        self._with_frames = store.numbers(f"{name} with frames")  # Those of them whose span does not deny it.
+        self._evidence: dict[int, Evidence] = {}  # Until it is packed.
+        self._packed: MutableMapping[int, bytes] = store.mapping(f"{name} evidence", bytes, UNPACKED_EPOCHS)
         # Of a superseded version, for its lessons, until the epoch is packed with the outcomes of the new one.
-        self._former: dict[int, Evidence | bytes] = {}
+        self._former: MutableMapping[int, bytes] = store.mapping(f"{name} former", bytes, UNPACKED_EPOCHS)
         self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
-        self._holdings: dict[int, _Holds] = {}
-        self._kinds: dict[Indexed, int] = {}
-        self._states, self._merits = np.zeros(0, _STATE), np.zeros(0, MERIT)
+        self._kinds = store.sequence(f"{name} kinds", Indexed)
+        self._states, self._merits = (
+            store.column(f"{name} states", _STATE),
+            store.column(f"{name} merits", MERIT),
+        )
+        self._counters = store.column(f"{name} counters", _COUNTERS)
         self._ranking = Ranking(config)
-        self._changed_at: dict[int, int] = {}  # By a count of all changes to spans and evidence.
-        self._changes = 0
-        self._starts_s = [0.0]  # For each of the first epochs, the seconds of all before it.
-        self._stays = np.zeros((0, len(NOTHING_BETWEEN.as_row())))  # Each epoch's own `Between`.
-        self._totals = with_room(self._stays, 1)  # For each epoch, the sums over all stays before it.
-        self._summed = 0  # The totals are right up to this epoch.
-        self._changed: set[int] = set()  # Since stays were last marked as due.
+        self._starts_s = store.column(
+            f"{name} starts", float
+        )  # For each epoch, the seconds of all before it.
+        sums = float, len(NOTHING_BETWEEN.as_row())
+        self._stays = store.column(f"{name} stays", sums)  # Each epoch's own `Between`.
+        self._totals = store.column(
+            f"{name} totals", sums
+        )  # For each epoch, the sums over all stays before it.
+        self._changed = store.numbers(f"{name} changed")  # Since stays were last marked as due.
         self._judge = lru_cache(maxsize=128)(judge)
 
     def enter(self, number: int, span: Span) -> None:
-        if span.steady and number not in self.spans:
-            insort(self._steady, number)
-        if self.spans.get(number) != span:
-            self.spans[number] = span
-            place = bisect_left(self._with_frames, number)
-            listed = slice(place, bisect_right(self._with_frames, number, place))
-            self._with_frames[listed] = [number] * (span.steady and span.has_frames is not False)
-            del self._starts_s[number + 1 :]
-            self._note_change(number)
+        if (known := self.spans.get(number)) == span:
+            return
+        if span.steady and known is None:
+            self._steady.add(number)
+        self.spans[number] = span
+        self._with_frames.mask(number + 1)[number] = span.steady and span.has_frames is not False
+        counters, state = self._counters.rows(1)[0], self._note_change(number)
+        counters["timed"], state["seconds"] = min(counters["timed"], number), span.seconds
+        if known is None or known.indexed != span.indexed:
             competes = span.steady and span.indexed.cell != NO_CELL
-            self._states["indexed"][number] = competes and self._kinds.setdefault(
-                span.indexed, len(self._kinds) + 1
-            )
+            state["indexed"] = competes and self._number_of(span.indexed)
+
+    def _number_of(self, indexed: Indexed) -> int:
+        for place in reversed(range(len(self._kinds))):
+            if self._kinds[place] == indexed:
+                return place + 1
+        self._kinds.append(indexed)
+        return len(self._kinds)
 
     def record(self, number: int, evidence: Evidence | bytes) -> None:
         """Bytes are what `packed` gave."""
-        self._evidence[number] = evidence
-        self._holdings.pop(number, None)
-        self._note_change(number)
-        self._states["has_merit"][number] = False
+        if not isinstance(evidence, bytes):
+            self._evidence[number] = evidence
+        elif self._evidence.pop(number, None) or self._packed.get(number) != evidence:
+            self._packed[number] = evidence
+        else:
+            return
+        state = self._note_change(number)
+        state["has_merit"] = state["holds_is_known"] = False
 
-    def _note_change(self, number: int) -> None:
-        self._changed_at[number] = self._changes = self._changes + 1
-        self._states, self._summed = with_room(self._states, number + 1), min(self._summed, number)
+    def _note_change(self, number: int) -> Table:
+        """Returns the epoch's state."""
+        counters, state = self._counters.rows(1)[0], self._states.rows(number + 1)[number]
+        state["changed_at"] = counters["changes"] = counters["changes"] + 1
+        counters["summed"] = min(counters["summed"], number)
         self._changed.add(number)
+        return state  # type: ignore[no-any-return]
 
     def forget(self, number: int) -> None:
         """Its evidence is of a superseded indexing version."""
-        if number in self._evidence:
-            self._former.setdefault(number, self._evidence[number])
+        if self.has_evidence(number) and number not in self._former:
+            self._former[number] = self.packed(number)
         self.record(number, _NO_EVIDENCE)
         del self._evidence[number]
+        self._packed.pop(number, None)
 
     def differences(self, number: int, other: int) -> list[str]:
         """What the two were not indexed alike with."""
@@ -137,29 +170,44 @@ class ShiftEvidence:
         return self.spans[number].indexed.differences(self.spans[other].indexed) if known else []
 
     def packed(self, number: int) -> bytes:
-        evidence = self._evidence.get(number, _NO_EVIDENCE)
-        return evidence if isinstance(evidence, bytes) else pack(evidence)
+        is_packed = number in self._packed and number not in self._evidence
+        return self._packed[number] if is_packed else pack(self.evidence(number))
 
     def pack(self, number: int) -> None:
         """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
-        if isinstance(evidence := self._evidence.get(number), Evidence) and not self.is_steady(number):
+        if (evidence := self._evidence.get(number)) and not self.is_steady(number):
             # No epoch starts from a transition's lessons, which are most of its evidence.
             names = (it.name for it in dataclasses.fields(evidence) if it.name != "lessons")
-            self._evidence[number] = pack({name: getattr(evidence, name) for name in names})
-        self._evidence[number] = self.packed(number)
+            self._packed[number] = pack({name: getattr(evidence, name) for name in names})
+        else:
+            self._packed[number] = self.packed(number)
+        self._evidence.pop(number, None)
         self._former.pop(number, None)
 
+    def sum_up(self, number: int) -> None:
+        """Work out now what searches and distant comparisons need of an epoch, so that they need not read it."""
+        if self.is_steady(number):
+            self._holds(number)
+            self._note_merit(number)
+        self._sum_up_to(number + 1)
+        self.seconds_between(-1, number + 1)
+
     def has_yield(self, number: int) -> bool:
-        return self._holds(number).yield_
+        return bool(self._holds(number)["has_yield"])
+
+    def without_yield(self, numbers: Table) -> Table:
+        states = self._states.rows(numbers.max(initial=0) + 1)
+        for number in numbers[~states["holds_is_known"][numbers]].tolist():
+            self._holds(number)
+        return np.asarray(numbers[~states["has_yield"][numbers]])
 
     def has_evidence(self, number: int) -> bool:
-        return number in self._evidence
+        return number in self._evidence or number in self._packed
 
     def evidence(self, number: int | None) -> Evidence:
-        return self._unpacked(_NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE))
-
-    def _unpacked(self, evidence: Evidence | bytes) -> Evidence:
-        return self._unpack(evidence) if isinstance(evidence, bytes) else evidence
+        if number is None or number in self._evidence:
+            return _NO_EVIDENCE if number is None else self._evidence[number]
+        return self._unpack(self._packed[number]) if number in self._packed else _NO_EVIDENCE
 
     def intervals(self, number: int, evidence: Evidence) -> list[Interval | None]:
         """For each metric, from the evidence of this epoch or of a part of it."""
@@ -169,7 +217,8 @@ class ShiftEvidence:
     def lessons_before(self, number: int) -> Lessons:
         if (reference := self.reference_of(number)) is None:
             return _NO_EVIDENCE.lessons
-        lessons = self._unpacked(self._former.get(reference) or self.evidence(reference)).lessons
+        former = self._former.get(reference)
+        lessons = (self._unpack(former) if former else self.evidence(reference)).lessons
         if lessons.unreturned and self._moved(number) != self._moved(reference):
             return dataclasses.replace(lessons, unreturned=None)  # It says nothing of these knobs.
         return lessons
@@ -207,41 +256,46 @@ class ShiftEvidence:
         return self.memory.moved(self.spans[reference].setting, self.spans[number].setting)
 
     def is_steady(self, number: int) -> bool:
-        return number in self.spans and self.spans[number].steady
+        return number in self._steady
 
     def steady_before(self, number: int) -> int | None:
-        place = bisect_left(self._steady, number)
-        return self._steady[place - 1] if place else None
+        return self._steady.before(number)
 
     def reference_of(self, number: int) -> int | None:
         """The last steady epoch before it that had any beam and jet."""
-        for place in reversed(range(bisect_left(self._with_frames, number))):
-            if self._has_frames(against := self._with_frames[place]):
-                return against
-        return None
+        against = self._with_frames.before(number)
+        while against is not None and not self._has_frames(against):
+            against = self._with_frames.before(against)
+        return against
 
     def judged_against_any(self, numbers: Iterable[int]) -> list[int]:
         """The steady epochs whose reference is one of these, or would be if that had frames."""
         later: list[int] = []
-        steady, with_frames = self._steady, self._with_frames
         for number in sorted(filter(self.is_steady, numbers)):
             if not later or later[-1] <= number:
-                following = (
-                    with_frames[at] for at in range(bisect_right(with_frames, number), len(with_frames))
-                )
-                last = next(filter(self._has_frames, following), steady[-1])
-                later += steady[bisect_right(steady, number) : bisect_right(steady, last)]
+                later += self._steady_up_to_frames(number)
         return later
+
+    def _steady_up_to_frames(self, after: int) -> Iterator[int]:
+        while (number := self._steady.after(after)) is not None:
+            yield (after := number)
+            if number in self._with_frames and self._has_frames(number):
+                return
 
     def _has_frames(self, number: int) -> bool:
         known = self.spans[number].has_frames
-        return self._holds(number).end if known is None else known
+        return bool(self._holds(number)["has_end"]) if known is None else known
 
-    def _holds(self, number: int) -> _Holds:
-        if number not in self._holdings:
+    def _holds(self, number: int) -> Table:
+        """The epoch's state, which says what its evidence has, so that that need not be unpacked again."""
+        if not (state := self._states.rows(number + 1)[number])["holds_is_known"]:
             evidence = self.evidence(number)
-            self._holdings[number] = _Holds("yield" in evidence.mean.estimates, bool(evidence.end.estimates))
-        return self._holdings[number]
+            state["has_yield"], state["has_end"] = (
+                "yield" in evidence.mean.estimates,
+                bool(evidence.end.estimates),
+            )
+            state["holds_is_known"] = True
+        return state  # type: ignore[no-any-return]
 
     def verdict(self, number: int, against: int, part: Part | None = None) -> Verdict:
         """Undecided throughout unless the epochs are two, and both steady. Swapping them mirrors the verdict."""
@@ -282,22 +336,27 @@ class ShiftEvidence:
     def search_best(self, among: Iterable[int]) -> Search:
         """`best` in steps."""
         numbers = in_order(among)
-        kinds = with_room(self._states, numbers.max(initial=0) + 1)["indexed"][numbers]
+        kinds = self._states.rows(numbers.max(initial=0) + 1)["indexed"][numbers]
         if not kinds.any():
             return None
-        newest = list(self._kinds)[kinds[kinds > 0][-1] - 1]
+        newest = self._kinds[kinds[kinds > 0][-1] - 1]
         numbers = numbers[np.array([False, *(not it.differences(newest) for it in self._kinds)])[kinds]]
-        self._merits = with_room(self._merits, end := int(numbers[-1]) + 1)
-        for number in numbers[~self._states["has_merit"][numbers]].tolist():
+        end = int(numbers[-1]) + 1
+        for number in numbers[~self._states.rows(end)["has_merit"][numbers]].tolist():
             yield EVIDENCE_WORK
-            self._merits[number], self._states["has_merit"][number] = merit_of(self.evidence(number)), True
+            self._note_merit(number)
             self._sum_up_to(number)  # While its evidence is unpacked, and not all in one later step.
         self._sum_up_to(end - 1)
         self.seconds_between(-1, end - 1)
-        within, variance = (self._totals[:end, int(column)].copy() for column in _COLUMNS.of("yield")[:2])
-        numbers = numbers[self._merits["certain_yield"][numbers] > 0]
-        field = Field(numbers, self._merits, within, variance, np.array(self._starts_s[:end]))
+        merits, totals = self._merits.rows(end), self._totals.rows(end)
+        within, variance = (totals[:, int(column)].copy() for column in _COLUMNS.of("yield")[:2])
+        numbers = numbers[merits["certain_yield"][numbers] > 0]
+        field = Field(numbers, merits, within, variance, self._starts_s.rows(end).copy())
         return (yield from self._ranking.search(field, self))
+
+    def _note_merit(self, number: int) -> None:
+        if not (state := self._states.rows(number + 1)[number])["has_merit"]:
+            self._merits.rows(number + 1)[number], state["has_merit"] = merit_of(self.evidence(number)), True
 
     def is_same_setting(self, number: int, other: int) -> bool:
         """False if their knobs are not known."""
@@ -311,33 +370,43 @@ class ShiftEvidence:
         ) <= earlier:  # A live verdict must not wait for old epochs to be unpacked.
             return NOTHING_BETWEEN
         self._sum_up_to(later)
-        return Between.of_row((self._totals[later] - self._totals[earlier + 1]).tolist())
+        totals = self._totals.rows(later + 1)
+        return Between.of_row((totals[later] - totals[earlier + 1]).tolist())
 
     def _sum_up_to(self, end: int) -> None:
-        if end <= (first := self._summed):
+        counters = self._counters.rows(1)[0]
+        if end <= (first := int(counters["summed"])):
             return
-        due = self._states["stay_is_due"]
-        due[[*filter(self.is_steady, self._changed), *self.judged_against_any(self._changed)]] = True
-        self._changed = set()
-        self._stays, self._totals = with_room(self._stays, end), with_room(self._totals, end + 1)
-        for number in (first + np.flatnonzero(due[first:end])).tolist():
+        changed = list(self._changed)
+        for number in *filter(self.is_steady, changed), *self.judged_against_any(changed):
+            self._states.rows(number + 1)["stay_is_due"][number] = True
+        self._changed.clear()
+        due, stays, totals = (
+            self._states.rows(end)["stay_is_due"],
+            self._stays.rows(end),
+            self._totals.rows(end + 1),
+        )
+        for number in (first + np.flatnonzero(due[first:])).tolist():
             stay = Between.of_stay(self.evidence(number), self.evidence(self.reference_of(number)))
-            self._stays[number], due[number] = stay.as_row(), False
-        self._totals[first + 1 : end + 1] = self._stays[first:end]
-        self._totals[first : end + 1] = self._totals[first : end + 1].cumsum(axis=0)
-        self._summed = end
+            stays[number], due[number] = stay.as_row(), False
+        totals[first + 1 :] = stays[first:]
+        np.cumsum(totals[first:], axis=0, out=totals[first:])
+        counters["summed"] = end
 
     def seconds_between(self, earlier: int, later: int) -> float:
-        starts_s = self._starts_s
-        for number in range(len(starts_s) - 1, later):
-            starts_s.append(starts_s[-1] + (self.spans[number].seconds if number in self.spans else 0.0))
-        return round(starts_s[later] - starts_s[earlier + 1], 6)
+        counters, end = self._counters.rows(1)[0], max(earlier + 1, later)
+        starts_s = self._starts_s.rows(end + 1)
+        if (first := int(counters["timed"])) < end:
+            starts_s[first + 1 :] = self._states.rows(end)["seconds"][first:]
+            np.cumsum(starts_s[first:], out=starts_s[first:])
+            counters["timed"] = end
+        return round(float(starts_s[later] - starts_s[earlier + 1]), 6)
 
     def basis(self, earlier: int, later: int) -> Hashable:
         """A key that changes with anything that their comparison rests on."""
         last = self.standing.get(later)
         calls = [last[metric] for metric in STANDARDS] if last and last.against == earlier else []
-        changed_at = max(self._changed_at.get(n, 0) for n in (earlier, later))
+        changed_at = int(self._states.rows(later + 1)["changed_at"][[earlier, later]].max())
         return changed_at, self.seconds_between(earlier, later), self.between(earlier, later), *calls
 
     def gap_s(self, earlier: int, later: int) -> float:
