@@ -6,34 +6,40 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from beamloop.adapters.gateway.messages import Image
 from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.acquisitions import Acquisitions
 from beamloop.adapters.sls.buffer import FrameBuffer
+from beamloop.adapters.sls.handover import RingFrame, Trouble
 from beamloop.adapters.sls.header import TICKS_HZ, Part, UserFields
+from beamloop.adapters.sls.reports import Arrival
+from beamloop.adapters.sls.ring import NO_ROOM, Layout
 from beamloop.errors import InputError
 
 PERIOD_S = 0.02
 
 
 class Bench:
-    def __init__(self, n_ports=2, buffer_frames=1000):
-        self.ports, self.now, self.images, self.fetching = range(n_ports), 0.0, [], True
-        self.buffer = FrameBuffer(n_ports, (4 * n_ports, 1), 8 * n_ports * buffer_frames)
-        self.acquisitions = Acquisitions(Random(0), None)
+    def __init__(self, n_ports=2, buffer_frames=1000, note=None):
+        self.ports, self.now, self.images = range(n_ports), 0.0, []
+        self.room = [buffer_frames] * n_ports
+        self.buffer = FrameBuffer(n_ports, self.free, note and note.ids_differed_from)
+        self.acquisitions = Acquisitions(Random(bool(note)), note, Layout(n_ports, 4, 1, 1), self.free)
         self.clock_lead_s = 0  # Of each port over the one before it.
         self.unix_lead_s = self.file_index = 0
         self.fields, self.alarms = {}, set()  # `fields` has what differs in the headers, by port.
         self.wait(1)
 
-    def send(self, port, index, first=1):
+    def free(self, place, slot):
+        self.room[place] += slot >= 0
+
+    def send(self, port, index, first=1, flash=0):
         ticks = round(((index + 1) * PERIOD_S + port * self.clock_lead_s) * TICKS_HZ)
         part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
         part.file_index = self.file_index
         part = replace(part, **self.fields.get(port, {}))
+        slot, self.room[port] = (0, self.room[port] - 1) if self.room[port] else (NO_ROOM, 0)
         try:
-            if frame := self.buffer.open(port, part, self.now):
-                self.buffer.close(frame, part, written=True)
+            self.buffer.add(port, part, Arrival(slot, self.now, self.now, flash))
         except InputError as error:
             self.alarms.add(str(error))
 
@@ -50,21 +56,18 @@ class Bench:
     def wait(self, seconds):
         for _ in range(round(seconds / PERIOD_S)):
             self.now += PERIOD_S
-            if not self.fetching:
-                self.buffer.watch(self.now)
-                continue
             for frame, joined in self.buffer.take(self.now, math.inf):
-                messages = list(
-                    self.acquisitions.messages(frame, joined, self.now, self.now + self.unix_lead_s)
-                )
-                self.images += [it for it in messages if isinstance(it, Image)]
-                self.alarms |= {str(message) for message in messages if isinstance(message, InputError)}
+                for message in self.acquisitions.messages(frame, joined, self.unix_lead_s):
+                    if isinstance(message, RingFrame):
+                        self.images.append(message)
+                        for cell in enumerate(message.slots):
+                            self.free(*cell)
+                    elif isinstance(message, Trouble):
+                        self.alarms.add(message.text)
 
     def restarted(self, after_s):
         """A gateway that has only this one's note, and adds to its images."""
-        after = Bench(len(self.ports))
-        after.acquisitions = Acquisitions(Random(1), note := self.acquisitions.latest)
-        after.buffer = FrameBuffer(len(self.ports), (4 * len(self.ports), 1), 1 << 20, note.ids_differed_from)
+        after = Bench(len(self.ports), note=self.acquisitions.latest)
         after.now, after.images = self.now + after_s, self.images
         return after
 
@@ -75,32 +78,12 @@ class Bench:
         return [sum(image.key == key and not image.warnings for image in self.images) for key in keys]
 
     def saved(self):
-        return sum(not isinstance(image.pixels, InputError) for image in self.images)
+        return sum(bool(image.slots) for image in self.images)
 
     def captured(self):
         self.wait(3)
         keys = dict.fromkeys(it.key for it in self.images)
         return [1 + max(it.number for it in self.images if it.key == key) for key in keys]
-
-
-@pytest.mark.parametrize("fetch_comes_first", [False, True])
-def test_a_backlog_is_not_prompt_after_the_gateway_was_paused(fetch_comes_first):
-    it = Bench()
-    it.now += 5
-    it.wait(PERIOD_S * fetch_comes_first)
-    it.shots([0])
-    assert it.images[0].queued_s >= 5
-
-
-def test_an_acquisition_that_begins_while_nothing_is_fetched_is_fresh_once_caught_up():
-    it = Bench()
-    it.fetching = False
-    it.shots(range(10))
-    it.wait(1)
-    it.shots(range(100), first=11)
-    it.fetching = True
-    it.shots(range(100, 110), first=11)
-    assert it.images[-1].queued_s < 2 * PERIOD_S
 
 
 def test_shots_count_once_though_one_of_two_modules_counts_from_1_again():
@@ -191,15 +174,51 @@ def test_a_stall_after_lost_frames_begins_no_new_acquisition():
     assert it.captured() == [300]
 
 
-@pytest.mark.xfail(strict=True, reason="With separate clocks, a shot's difference looks like a clock's.")
-def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked():
-    it = Bench()
-    it.shots([0], ports=[0])
-    for index in range(50):
-        it.send(1, index)
-        it.shots([index + 1], ports=[0])
-    it.wait(3)
-    assert "port 1" in " ".join(it.images[25].warnings)
+def hits_with(bench, late, count, first=1, hit_rate=0.1):
+    """The ports in `late` begin so many shots later than the others, with the same numbers and timestamps."""
+    random = Random(first)
+    hits = [int(random.random() < hit_rate) for _ in range(count + 4)]
+    for index in range(count):
+        for port in bench.ports:
+            bench.send(port, index, first, hits[index + 1 + late.get(port, 0)])
+        bench.wait(PERIOD_S)
+    bench.end()
+    bench.wait(1)
+    return hits
+
+
+def masked_in(image):
+    return {place for place, slot in enumerate(image.slots) if slot < 0}
+
+
+@pytest.mark.parametrize(
+    ("n_ports", "late"),
+    [(2, {1: 1}), (4, {0: 1}), (4, {0: -1}), (4, {2: 1, 3: 1}), (16, {4: 1, 5: 1}), (16, {0: 3, 9: -1})],
+)
+def test_a_module_that_begins_one_shot_later_with_the_same_number_and_timestamp_is_masked(n_ports, late):
+    bench = Bench(n_ports)
+    hits = hits_with(bench, late, 400)
+    noticed = next(image.number for image in bench.images if masked_in(image) == set(late))
+    assert sum(hits[:noticed]) < 20
+    assert all(masked_in(image) == set(late) for image in bench.images[noticed:])
+    assert troubles.OUT_OF_STEP.format(min(late)) in bench.images[-1].warnings
+
+
+def test_a_module_that_was_out_of_step_is_used_again_only_once_hits_show_that_it_is_in_step():
+    bench = Bench(4)
+    for first in 1, 301:
+        hits_with(bench, {2: 1}, 300, first)
+    assert all(masked_in(image) == {2} for image in bench.images[300:])
+    hits_with(bench, {}, 200, 601)
+    assert masked_in(bench.images[600]) == {2}
+    assert not any(image.warnings for image in bench.images[700:])
+
+
+@pytest.mark.xfail(strict=True, reason="Without hits, only the noise tells its parts from the right ones.")
+def test_a_module_that_is_out_of_step_is_masked_before_any_hit_has_come():
+    bench = Bench()
+    hits_with(bench, {1: 1}, 50, hit_rate=0)
+    assert masked_in(bench.images[25]) == {1}
 
 
 @pytest.mark.parametrize("set_back", [False, True])

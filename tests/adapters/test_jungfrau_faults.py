@@ -1,4 +1,4 @@
-"""Frames under seeded faults of the ports. Every pixel names its shot, so a frame shows what it was joined from.
+"""Frames under seeded faults of the ports. Every slot names its shot, so a frame shows what it was joined from.
 
 No frame may mix two shots, and no shot may count twice. A failure names its seed in the test's id.
 """
@@ -8,15 +8,15 @@ from collections import Counter
 from contextlib import suppress
 from random import Random
 
-import numpy as np
 import pytest
 
-from beamloop.adapters.gateway.messages import Image
 from beamloop.adapters.sls.acquisitions import Acquisitions
 from beamloop.adapters.sls.buffer import FrameBuffer
+from beamloop.adapters.sls.handover import RingFrame
 from beamloop.adapters.sls.header import TICKS_HZ, Part
+from beamloop.adapters.sls.reports import Arrival
+from beamloop.adapters.sls.ring import MASKED, Layout
 from beamloop.errors import InputError
-from beamloop.science.lost_packets import MISSING
 
 PERIOD_S = 0.02
 FAULTS = ("stall", "outage", "unplugged", "losses", "hiccup", "restart", "pause")
@@ -94,27 +94,36 @@ class Story:
                 yield at, port, part, shot
 
     def images(self):
-        buffer = FrameBuffer(self.n_ports, (4 * self.n_ports, 1), 1 << 20)
-        acquisitions, now = Acquisitions(Random(0), None), 0.0
+        """It also checks that each cell is freed or handed on exactly once."""
+        lent, now = set(), 0.0
+
+        def free(place, slot):
+            if slot >= 0:
+                lent.remove((place, slot))
+
+        buffer = FrameBuffer(self.n_ports, free)
+        acquisitions = Acquisitions(Random(0), None, Layout(self.n_ports, 4, 1, 1), free)
         messages = sorted(self.arriving(), key=lambda it: it[0])
         for at, port, part, shot in [*messages, (messages[-1][0] + 5, 0, None, None)]:
             while now + PERIOD_S < at:
                 now += PERIOD_S
                 for frame, joined in () if self.during(0, now, "pause") else buffer.take(now, math.inf):
-                    yield from (
-                        it for it in acquisitions.messages(frame, joined, now, now) if isinstance(it, Image)
-                    )
+                    for message in acquisitions.messages(frame, joined, 0):
+                        if isinstance(message, RingFrame):
+                            yield message
+                            for cell in enumerate(message.slots):
+                                free(*cell)
             if part is None:
                 buffer.end(port)
                 continue
             with suppress(InputError):  # The gateway makes an alarm of it.
-                if frame := buffer.open(port, part, at):
-                    frame.pixels[port] = shot
-                    buffer.close(frame, part, written=True)
+                lent.add((port, shot))
+                buffer.add(port, part, Arrival(shot, at, at))
+        assert not lent
 
     def check(self):
-        saved = [it for it in self.images() if isinstance(it.pixels, np.ndarray)]
-        shots = [set(it.pixels.ravel().tolist()) - {MISSING} for it in saved]
+        saved = [it for it in self.images() if it.slots]
+        shots = [set(it.slots) - {MASKED} for it in saved]
         assert not [it for it in shots if len(it) > 1], "mixed"
         counts = Counter(min(it) for it in shots)
         assert not [self.shots[shot] for shot, n in counts.items() if n > 1], "twice"
@@ -146,7 +155,7 @@ def test_nor_after_three_faults(seed, writes_files):
 
 def test_a_backlog_of_most_ports_is_saved_though_the_other_has_sent_later_acquisitions():
     story = Story(3221, 2)
-    saved = [it for it in story.images() if isinstance(it.pixels, np.ndarray)]
+    saved = [it for it in story.images() if it.slots]
     assert len(saved) == len(story.shots) - 10  # Those fell into an outage of all ports.
 
 
@@ -182,5 +191,5 @@ def test_a_port_whose_stream_lost_a_very_short_acquisition_is_not_joined_with_it
 
 def test_a_late_port_whose_stream_lost_a_short_acquisition_is_soon_unmasked():
     story = UnlikePorts("delay", "outage", 40, 1.5)
-    saved = [it.pixels for it in story.images() if isinstance(it.pixels, np.ndarray)]
-    assert not [it for it in saved[-140:] if MISSING in it]
+    saved = [it.slots for it in story.images() if it.slots]
+    assert not [it for it in saved[-140:] if MASKED in it]

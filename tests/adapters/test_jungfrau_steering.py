@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.sls.dead_modules import keep_steering
 from beamloop.control.steering import Steering
 from beamloop.edge.lane import Lane
 from beamloop.edge.sending.lane_reducer import LaneReducer
@@ -34,6 +35,9 @@ class SteeredHutch(Hutch):
         (folder / "g").write_text(GEOMETRY.replace("127", "1023").replace("-64", "-512"))
         detector = replace(self.cluster.detector, geometry="g", calibration="usual.npz")
         self.cluster, self.edge_options = replace(self.cluster, detector=detector, folder=str(folder)), {}
+
+    def further_jobs(self, host, coordinator):
+        return [keep_steering(host, self.cluster, coordinator.acquisitions.dead_modules)]
 
     async def acquire_in(self, mode, count):
         settings, _, pedestal, gain = MODES[mode]
@@ -104,14 +108,20 @@ def test_a_change_between_acquisitions_loses_nothing(tmp_path, mode):
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing masks a dead module but a person.")
-def test_frames_enter_verdicts_though_a_port_has_been_dead_from_the_start(tmp_path):
+@pytest.mark.parametrize("dies_at", [0, 150])
+def test_a_dead_module_gets_an_epoch_of_its_own_whose_frames_enter_verdicts(tmp_path, dies_at):
     hutch, pixels = SteeredHutch(tmp_path), np.full((256, 1024), 3000, np.uint16)
 
+    def how(index, port):
+        return None if port == 1 and dies_at <= index < dies_at + 500 else {"pixels": pixels}
+
     async def story():
-        await hutch.acquire(10, how=lambda _, port: {"pixels": pixels} if port else None)
-        if await hutch.counts_when_final() != [[10, 10]]:
-            pytest.fail("The frames were not even stored.")
-        assert "reduction: 10 frames" not in hutch.warnings
+        await hutch.acquire(count := dies_at + 1200, how=how)
+        assert await hutch.counts_when_final() == [[count, count]]
+        *_, dead, back = (result for result in hutch.results if result.kind == "steady")
+        assert (dead.setting["dead_rows"], back.setting["dead_rows"]) == ("256-511", "none")
+        assert dies_at + 200 < dead.first_frame < dies_at + 350
+        assert back.edge.coverage.captured > 50
+        assert "reduction: " not in " ".join(dead.warnings + back.warnings)
 
     hutch.run(story)

@@ -4,8 +4,10 @@ Every word of a part names its shot and port, so that a frame shows what it was 
 """
 
 import asyncio
+import math
+import os
 from collections import deque
-from functools import wraps
+from functools import partial, wraps
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,8 +16,11 @@ from msgspec.structs import replace
 
 from beamloop.adapters.gateway import serving
 from beamloop.adapters.sls import launch
+from beamloop.adapters.sls.coordinator import Coordinator
+from beamloop.adapters.sls.handover import RingSource
+from beamloop.adapters.sls.port import PortReader
+from beamloop.adapters.sls.ring import Layout, Ring
 from beamloop.adapters.sls.stale_packets import StalePackets
-from beamloop.adapters.sls.stream import Streams
 from beamloop.edge.lane import Lane
 from beamloop.errors import InputError
 from beamloop.science.calibration import Jungfrau
@@ -25,23 +30,33 @@ from tests.adapters.test_dectris import RATE_HZ, Beamline
 
 DETECTOR = Detector()
 PORTS, PACKETS = range(4), range(64)
-BUFFER_FRAMES = 50
+BUFFER_FRAMES = 200
 CALIBRATION = Jungfrau(np.zeros((3, *DETECTOR.shape)), np.full((3, *DETECTOR.shape), 40), 12400)
 
 
 class Message(deque):
-    """A socket that holds the parts of one message."""
+    """A subscriber that holds the parts of one message."""
 
-    def recv(self, copy=True):
+    def __init__(self, parts, clear_at):
+        super().__init__(parts)
+        self.clear_at = clear_at
+
+    @property
+    def more(self):
+        return bool(self)
+
+    def read(self):
         return self.popleft()
 
-    def recv_into(self, pixels):
-        part = self.popleft()
-        memoryview(pixels).cast("B")[: len(part)] = part
+    def read_into(self, target):
+        if len(part := self.popleft()) == len(target):
+            target[:] = part
         return len(part)
 
-    def get(self, _):
-        return bool(self)
+
+def emptied(pipe):
+    reports, pipe[:] = bytes(pipe), b""
+    return reports
 
 
 class Hutch(Beamline):
@@ -50,21 +65,46 @@ class Hutch(Beamline):
     def __init__(self):
         super().__init__(stream_delay_s=0.05)
         self.shots, self.stored, self.masked = 0, {}, {}
-        self.file_index, self.writes_files = 0, True
+        self.file_index, self.writes_files, self.held = 0, True, None
         self.lane_reducer = SimpleNamespace(calibration=CALIBRATION)
         self.earlier = {}  # By frame, the reducers of those from before `lane_reducer`.
 
     def start_gateway(self, name, first_lane, place=None):
-        def program(host):
-            self.streams = Streams(host, len(PORTS), CALIBRATION, BUFFER_FRAMES << 21, 2)
-            return serving.run(host, self.cluster, [self.streams.fetch] * 2, None)
+        async def program(host):
+            self.ring, pipes = Ring(Layout(len(PORTS), 256, BUFFER_FRAMES, 8)), [bytearray() for _ in PORTS]
+            os.close(self.ring.descriptor)
+            self.now = host.now
+            self.ring.claim, self.ring.clear_at[:] = lambda place: True, math.inf
+            self.ports = [PortReader(self.ring, port, pipes[port].extend, host.now) for port in PORTS]
+            coordinator = Coordinator(host, self.ring, [partial(emptied, pipe) for pipe in pipes])
+            sources = [RingSource(host, self.ring, lane, coordinator.answer).fetch for lane in range(2)]
+            async with serving.alongside(coordinator.run(), *self.further_jobs(host, coordinator)):
+                await serving.run(host, self.cluster, sources, None, hang_up=coordinator.hang_up)
 
         self.world.start(name, program)
 
+    def further_jobs(self, host, coordinator):
+        return []
+
     def send(self, port, message, delay_s=0.0):
-        asyncio.get_running_loop().call_later(
-            delay_s + 0.003 * port, lambda: self.streams.receive(port, Message(message))
-        )
+        def arrive():
+            if self.held is None:
+                self.ports[port].take(Message(message, self.now()))
+            else:
+                self.held.append((port, message))
+
+        asyncio.get_running_loop().call_later(delay_s + 0.003 * port, arrive)
+
+    def hold(self):
+        """The streams stall between slsReceiver and the gateway, so no PING is answered."""
+        self.held, self.ring.clear_at[:] = [], self.now()
+
+    async def release(self, rate_hz):
+        while self.held:
+            port, message = self.held.pop(0)
+            self.ports[port].take(Message(message, self.ring.clear_at[port]))
+            await asyncio.sleep(1 / rate_hz / len(PORTS))
+        self.held, self.ring.clear_at[:] = None, math.inf
 
     async def acquire(self, count, first=1, how=lambda index, port: {}, late=None, ends=PORTS):
         """`how` gives what differs in a message, or None to send none. `late` has delays by port."""
@@ -410,6 +450,46 @@ async def test_a_full_buffer_costs_whole_frames_which_are_listed_as_missing(hutc
     assert "buffer was full" in hutch.warnings
 
 
+@pytest.mark.parametrize("rate_hz", [RATE_HZ, 5 * RATE_HZ])
+@in_hutch
+async def test_a_stream_that_is_held_up_from_its_first_frame_does_not_count_under_the_next_setting(
+    hutch, rate_hz
+):
+    await hutch.acquire(20)
+    await asyncio.sleep(1)
+    hutch.hold()
+    await hutch.acquire(150, first=21)
+    hutch.jet_um = 1.0
+    await asyncio.sleep(2)
+    await hutch.release(rate_hz)
+    assert await hutch.counts_when_final() == [[20, 20], [150, 150]]
+    assert not any(
+        result.edge.coverage.captured
+        for result in hutch.results
+        if result.kind == "steady" and result.setting["jet_um"] == 1
+    )
+
+
+@in_hutch
+async def test_a_stream_that_was_held_up_counts_in_a_steady_epoch_again_once_it_has_caught_up(hutch):
+    hutch.hold()
+    acquiring = asyncio.create_task(hutch.acquire(600))
+    await asyncio.sleep(1)
+    await hutch.release(5 * RATE_HZ)
+    await acquiring
+    assert await hutch.counts_when_final() == [[600, 600]]
+    assert sum(result.edge.coverage.captured for result in hutch.results if result.kind == "steady") > 400
+
+
+@in_hutch
+async def test_parts_that_lie_in_different_slots_are_put_together_and_every_cell_comes_back(hutch):
+    hutch.ring.lent[2, :8] = True
+    await hutch.acquire(30, how=lambda *place: None if place == (5, 1) else {})
+    assert await hutch.counts_when_final() == [[30, 30]]
+    assert hutch.masked == {5: whole(1)}
+    assert hutch.ring.lent.sum() == 8
+
+
 UNSEEN = pytest.mark.xfail(strict=True, reason="Rows of a frame that never came look like new ones.")
 
 
@@ -467,7 +547,7 @@ def test_a_cluster_file_that_does_not_suit_a_jungfrau_is_refused_at_once(tmp_pat
         (calibrated, "3 ports do not fill"),
     ]:
         with pytest.raises(InputError, match=cause):
-            launch.run_gateway(cluster, launch.addresses_of("127.0.0.1", 3), 1, 1 << 20, 1)
+            launch.run_gateway(cluster, tmp_path, launch.addresses_of("127.0.0.1", 3), range(1), 1, 1)
 
 
 def test_the_ports_are_shared_out_among_the_machines():

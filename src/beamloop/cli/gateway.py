@@ -55,15 +55,12 @@ def gateway(
     ] = None,
 ) -> None:
     """Feed the cluster from a DECTRIS detector or a JUNGFRAU, and serve as its frame counter."""
+    from beamloop.adapters.gateway.launching import default_receivers
+    from beamloop.adapters.gateway.receiver import Shares
     from beamloop.config.file import read_cluster
     from beamloop.deploy.machine import is_here
     from beamloop.errors import InputError, require
     from beamloop.model.addresses import split_address
-
-    for module in "cbor2", "zmq":
-        require(module, "dectris")
-    from beamloop.adapters.dectris.launch import Setup, default_receivers, run_gateway
-    from beamloop.adapters.gateway.receiver import Shares
 
     cluster = read_cluster(cluster_file)
     counters, receivers = cluster.instrument.counters, receivers or default_receivers(cluster)
@@ -75,8 +72,13 @@ def gateway(
             raise InputError(
                 "--simplon, --channel, --standby and --first-lane are for DECTRIS detectors. Leave them out."
             )
-        launch.run_gateway(cluster, launch.addresses_of(detector, jungfrau), receivers, buffer_gib, cores)
+        addresses = launch.addresses_of(detector, jungfrau)
+        launch.run_gateway(cluster, cluster_file, addresses, range(receivers), buffer_gib, cores)
         return
+    for module in "cbor2", "zmq":
+        require(module, "dectris")
+    from beamloop.adapters.dectris.launch import Setup, run_gateway
+
     if standby and standby >= len(counters):
         raise InputError(f"{cluster_file} lists {len(counters) - 1} standby_counters under [instrument].")
     here = (place for place, address in enumerate(counters) if is_here(split_address(address)[0]))

@@ -134,7 +134,11 @@ class Counter:
             and not clock.failure
         ):
             await asyncio.sleep(_LOOK_EVERY_S)
-        report = replace(report, place=self._place, lanes=self._lanes)
+        sightings = [
+            replace(sighting, queued_s=max(self._host.now() - sighting.published_after, 0.0))
+            for sighting in report.sightings
+        ]
+        report = replace(report, sightings=sightings, place=self._place, lanes=self._lanes)
         if self._lead.register:
             return await self._note(report)
         if (leader := self._lead.leader) is None:

@@ -31,10 +31,14 @@ class Image(NamedTuple):
     time_s: float  # When its exposure began, from the start of the series.
     pixels: Pixels | InputError  # The frame was captured, even if it cannot be read.
     series_date_s: float | None = None  # By the detector's own clock.
-    queued_s: float = math.inf  # The longest that it can have lain in queues, if its source can tell.
+    # By this machine's clock, if its source can tell: it has lain in no queue since before then.
+    published_after: float = -math.inf
     warnings: tuple[str, ...] = ()  # For the results. Each is "detector: a sentence".
     # What its modules record. With any, it waits for the lane's reducer, whose calibration must fit them.
     jungfrau_settings: frozenset[int] = frozenset()
+    slot: int = 0  # Its place in a pulse train, or its storage cell.
+    # For pixels in the source's own memory, which it bounds itself. It is called once they are needed no more.
+    give_back: Callable[[], object] | None = None
 
 
 Parsed = Start | Image | End | InputError

@@ -24,12 +24,14 @@ from beamloop.adapters.gateway.protocol import ReportSightings, SeriesKnown, Sig
 from beamloop.adapters.gateway.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
+from beamloop.edge.loans import Loan
 from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
 from beamloop.edge.reduce_block import misfit_of
 from beamloop.edge.sending.losses import KEPT_ONCE
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
+from beamloop.science.jungfrau_settings import CELL_SHIFT
 
 log = logging.getLogger(__name__)
 
@@ -80,6 +82,7 @@ class Receiver:
         shares: Shares,
     ) -> None:
         self.received = self.saved = self.lost = self._image_bytes = 0
+        self._lent_bytes = 0  # Those of `_image_bytes` that lie in the source's own memory.
         self.backlog = SocketQueue(host.now())
         self._host = host
         self._number = number
@@ -110,7 +113,7 @@ class Receiver:
 
     @property
     def full(self) -> bool:
-        return self.unsaved_bytes >= self._buffer_bytes
+        return self.unsaved_bytes - self._lent_bytes >= self._buffer_bytes
 
     @property
     def alarms(self) -> list[str]:
@@ -263,7 +266,7 @@ class Receiver:
             numbers=(min(numbers), max(numbers)),
             times_s=(min(times_s), max(times_s)),
             series_date_s=first.series_date_s,
-            queued_s=images[-1].queued_s,
+            published_after=images[-1].published_after,
             warnings=tuple({warning: None for it in images for warning in it.warnings}),
         )
 
@@ -281,6 +284,7 @@ class Receiver:
         images = [it for it in group if isinstance(it, Image)]
         self.received += len(images)
         self._image_bytes += sum(map(_size, images))
+        self._lent_bytes += sum(_size(image) for image in images if image.give_back)
         if images and isinstance(error := images[0].pixels, InputError):
             self._give_up(images, str(error))
             return []
@@ -289,27 +293,27 @@ class Receiver:
     def _offer(self, run: int, block: _Offered) -> None:
         images, saturation = block.images, block.saturation
         info = np.array(
-            [(it.number, it.time_s, np.nan, np.nan, 0, self._number) for it in images], FRAME_INFO
+            [(it.number, it.time_s, np.nan, np.nan, it.slot, self._number) for it in images], FRAME_INFO
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
         self._offered[id(info)] = block
         settings = {it for image in images for it in image.jungfrau_settings}
         try:
             self._lane.offer(
-                run, info, frames, jungfrau_settings=tuple(settings), taken_after=block.taken_after
+                run, info, Loan(frames), jungfrau_settings=tuple(settings), taken_after=block.taken_after
             )
         except InputError as error:
             self._on_lost(run, info, str(error))
 
     def _on_reduced(self, _: int, info: Table) -> None:
         block = self._offered[id(info)]
-        self._image_bytes -= sum(map(_size, block.images))
+        self._let_go(block.images)
         self._offered[id(info)] = block._replace(images=[])
 
     def _on_saved(self, _: int, info: Table) -> None:
         self.saved += len(info)
         self._overload.on_saved(self._host.now())
-        self._image_bytes -= sum(map(_size, self._offered.pop(id(info)).images))
+        self._let_go(self._offered.pop(id(info)).images)
 
     def _on_lost(self, run: int, info: Table, reason: str) -> None:
         images = (block := self._offered.pop(id(info))).images
@@ -323,8 +327,15 @@ class Receiver:
 
     def _give_up(self, images: list[Image], reason: str) -> None:
         self.lost += len(images)
-        self._image_bytes -= sum(map(_size, images))
+        self._let_go(images)
         self._complain(f"Frames were lost. {reason}")
+
+    def _let_go(self, images: list[Image]) -> None:
+        for image in images:
+            self._image_bytes -= _size(image)
+            if image.give_back:
+                self._lent_bytes -= _size(image)
+                image.give_back()
 
     def _complain(self, trouble: str) -> None:
         if self._host.now() > self._troubled_at + 1:
@@ -338,7 +349,11 @@ def _misfit(image: Image, reducer: Any) -> str:
         return ""
     if not reducer:
         return "Their calibration was replaced before the gateway had it."
-    return misfit_of(reducer, image.jungfrau_settings)
+    if cause := misfit_of(reducer, image.jungfrau_settings):
+        return cause
+    if any(settings >> CELL_SHIFT & 0xF != image.slot for settings in image.jungfrau_settings):
+        return "Their modules used different storage cells. Give all the same storagecell_start and extrastoragecells."
+    return ""
 
 
 def _kind(message: Start | Image | End) -> object:

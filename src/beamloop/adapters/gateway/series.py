@@ -361,7 +361,8 @@ class SeriesRegister:
                 self._imaged = self._imaged if self._imaged in later else entry
             # A series that comes after a later one has been held up, whatever delay is declared.
             held_up = sighting.retold or entry.overdue
-            idle_at = -math.inf if held_up else max(progress.idle_at, now - sighting.queued_s)
+            idle_at = now - sighting.queued_s if sighting.queued_s < math.inf else progress.idle_at
+            idle_at = -math.inf if held_up else idle_at
             entry.count.note(sighting, idle_at, now, in_turn=entry is self._imaged)
             if abs((drift_s := entry.count.drift_s) - entry.arming.drift_s) > _DRIFT_NOTED_S:
                 entry.arming.drift_s = drift_s

@@ -6,8 +6,9 @@ its backlog, then hangs up, then saves what it holds. It gives up on either step
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext
+from typing import Any
 
 from beamloop.adapters.gateway.clock import ReadClock
 from beamloop.adapters.gateway.counter import Counter, copy_on_disk
@@ -60,18 +61,35 @@ async def run_with_workers(
     cluster: Cluster,
     workers: Sequence[Worker],
     address: str,
-    read_clock: ReadClock,
+    read_clock: ReadClock | None,
     *,
     place: int | None = 0,
     lanes: range | None = None,
+    hang_up: Callable[[], None] = lambda: None,
     on_stop: Callable[[float], None] = lambda seconds: None,
 ) -> None:
-    """Like `run`, with the receivers in other processes, which call this one at `address`."""
+    """Like `run`, with the receivers in other processes, which call this one at `address`.
+
+    `hang_up` is for a stream that this process reads for them.
+    """
     async with (
         _serving(host, cluster, place, workers, lanes) as counter,
         host.listen(address, router_for(workers, counter.report)),
     ):
-        await _run_and_drain(host, workers, counter, read_clock, on_stop)
+        await _run_and_drain(host, workers, counter, read_clock, on_stop, hang_up)
+
+
+@asynccontextmanager
+async def alongside(*jobs: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
+    """Like a task group whose tasks are cancelled when the block ends, but an error is raised as it is."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = list(map(group.create_task, jobs))
+            yield
+            for task in tasks:
+                task.cancel()
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
 
 
 @asynccontextmanager
@@ -96,6 +114,7 @@ async def _run_and_drain(
     counter: Counter,
     read_clock: ReadClock | None,
     on_stop: Callable[[float], None],
+    hang_up: Callable[[], None] = lambda: None,
 ) -> None:
     if read_clock:
         counter.expect_clock()
@@ -109,14 +128,16 @@ async def _run_and_drain(
     finally:
         try:
             on_stop(STOP_WITHIN_S)
-            await _drain(host, running)
+            await _drain(host, running, hang_up)
         finally:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
 
-async def _drain(host: Host, running: Mapping[asyncio.Task[None], Group]) -> None:
+async def _drain(
+    host: Host, running: Mapping[asyncio.Task[None], Group], hang_up: Callable[[], None]
+) -> None:
     began = saved_at = host.now()
     saved, groups = 0, running.values()
 
@@ -137,6 +158,7 @@ async def _drain(host: Host, running: Mapping[asyncio.Task[None], Group]) -> Non
 
     if not await finishes(Stage.CATCHING_UP, CATCH_UP_S):
         log.error("hanging up while behind the stream: what the detector had queued for this gateway is lost")
+    hang_up()
     all_saved = await finishes(Stage.HUNG_UP, STOP_WITHIN_S)
     counts = (sum(getattr(group.state(), name) for group in groups) for name in ("saved", "received"))
     log.log(

@@ -12,16 +12,17 @@ from msgspec.structs import replace
 
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT
 from beamloop.adapters.files.sls_ports import LEAST_SHARE
-from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
 from beamloop.adapters.sls import troubles
-from beamloop.adapters.sls.buffer import Frame
+from beamloop.adapters.sls.buffer import Frame, Free
+from beamloop.adapters.sls.dead_modules import DeadModules
+from beamloop.adapters.sls.handover import Began, Ended, Handed, RingFrame, Trouble
 from beamloop.adapters.sls.header import TICKS_HZ, AcquisitionId
 from beamloop.adapters.sls.joiner import Joined
+from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ports import Position, Stretch
-from beamloop.errors import InputError
+from beamloop.adapters.sls.ring import MASKED, NO_ROOM, Layout
 from beamloop.science.jungfrau_settings import SETTING_BITS
-from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
-from beamloop.science.reduction.photons import Array
+from beamloop.science.lost_packets import ROWS_A_PACKET
 
 _SAME_START_S = 1.0
 _TOP_RATE_HZ = 2200  # No JUNGFRAU is faster, so numbers that rise faster than this were set by somebody.
@@ -49,24 +50,31 @@ class Acquisition(msgspec.Struct, frozen=True):
 class Acquisitions:
     """The acquisitions of one detector. `earlier` is the latest that this gateway knew before it started."""
 
-    def __init__(self, random: Random, earlier: Acquisition | None) -> None:
+    def __init__(self, random: Random, earlier: Acquisition | None, layout: Layout, free: Free) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
-        self._random = random
+        self.dead_modules = DeadModules(layout.rows)
+        self._random, self._layout, self._free = random, layout, free
+        self._lockstep = Lockstep(layout.n_ports)
         self._last: Position | None = None  # The highest that has been counted in the latest acquisition.
         self._last_time_s = 0.0
         self._accepted: Joined | None = None  # The latest frame that the joiner has accepted.
         # By round and first number: the last frames of later acquisitions, which too few ports have sent so far.
         self._unclaimed: dict[Position, Joined] = {}
-        self._prompt_origin = -math.inf  # When timestamp 0 would have come, had it lain in no queue.
 
-    def messages(self, frame: Frame, joined: Joined, now: float, unix_s: float) -> Iterator[Parsed]:
-        """The frame's image, after a `Start` if it begins an acquisition."""
+    def messages(self, frame: Frame, joined: Joined, unix_lead_s: float) -> Iterator[Handed]:
+        """The frame, after `Began` if it begins an acquisition. The cells that it does not hand on are freed.
+
+        `unix_lead_s` is Unix time less the time of the clock by which parts arrive.
+        """
         if not joined.accepted:
+            self._free_all_but(frame, ())
             yield from self._not_accepted(joined)
             return
         time_s, warnings = joined.ticks / TICKS_HZ, list[str]()
-        origin = frame.arrived_at - time_s
-        began_at = origin + unix_s - now
+        arrivals = [frame.arrivals[located.part.place] for located in joined.parts]
+        arrived_at = min(arrival.arrived_at for arrival in arrivals)
+        origin, unix_s = arrived_at - time_s, arrived_at + unix_lead_s
+        began_at = origin + unix_lead_s
         if not joined.begins:
             if self._accepted and joined.position[1] > self._accepted.position[1] + 1:
                 warnings.append(troubles.SKIPPED)
@@ -76,45 +84,40 @@ class Acquisitions:
             yield from self._passed_over(joined, unix_s)
             yield from self._begin(joined, began_at, origin, unix_s)
             if _earliest(joined).fell_without_id and not joined.refused:
-                yield InputError(troubles.NUMBERS_RESTARTED)
+                yield Trouble(troubles.NUMBERS_RESTARTED)
         if self.latest.ids_differed_from is None and _ids_differ(joined):
             self.latest = replace(self.latest, ids_differed_from=self.latest.first_number)
         if not self.latest.under_way:
             self.latest = replace(self.latest, under_way=True, last_number=None)
         self._accepted, self._unclaimed = joined, {}
-        if frame.prompt:
-            self._prompt_origin = origin
-        pixels = _masked(frame, joined, warnings)
-        settings = frozenset(located.part.det_spec3 & SETTING_BITS for located in joined.parts)
-        yield self._image(joined.position, time_s, pixels, warnings)._replace(
-            queued_s=max(now - self._prompt_origin - time_s, 0.0), jungfrau_settings=settings
-        )
+        yield self._placed(frame, joined, warnings)
 
-    def end(self) -> Iterator[End]:
-        """The `End` of the latest acquisition, once."""
+    def end(self) -> Iterator[Ended]:
+        """The end of the latest acquisition, once."""
         if self.latest.under_way and self._last:
             self.latest = replace(self.latest, under_way=False, last_number=self._last[1])
-            yield End(self.latest.key)
+            yield Ended(self.latest.key)
 
     def _begin(
         self, joined: Joined, began_at: float, origin: float | None, unix_s: float
-    ) -> Iterator[Parsed]:
+    ) -> Iterator[Handed]:
         stretch = _earliest(joined)
         yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
         name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
         self.latest = Acquisition(
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
-        self._last, self._last_time_s, self._prompt_origin = None, 0.0, -math.inf
-        yield Start(self.latest.key)
+        self._last, self._last_time_s = None, 0.0
+        self._lockstep.begin()
+        yield Began(self.latest.key)
 
-    def _missed_before(self, start: Position, unix_s: float) -> Iterator[Parsed]:
+    def _missed_before(self, start: Position, unix_s: float) -> Iterator[Handed]:
         """If the numbers have run on, the next acquisition's start bounds what was missed of the latest."""
         latest, (round_, first_number) = self.latest, start
         if not latest.under_way:
             # The client skips one number when it brings the modules level after a stop.
             if not self._last and latest.last_number and first_number > latest.last_number + 2:
-                yield InputError(troubles.NUMBERS_MISSED.format(latest.last_number + 1, first_number - 1))
+                yield Trouble(troubles.NUMBERS_MISSED.format(latest.last_number + 1, first_number - 1))
             return
         last_round, last_number = self._last or (round_, latest.first_number)
         most_frames = _TOP_RATE_HZ * (unix_s - latest.began_at)
@@ -125,16 +128,16 @@ class Acquisitions:
             yield self._lost((round_, number), self._last_time_s + 1 / _TOP_RATE_HZ, troubles.END_MISSED)
         yield from self.end()
 
-    def _not_accepted(self, joined: Joined) -> Iterator[Parsed]:
+    def _not_accepted(self, joined: Joined) -> Iterator[Handed]:
         """Such a frame is listed as missing at once only if it is known to be of the latest acquisition."""
         if not joined.begins:
             yield self._lost(joined.position, joined.ticks / TICKS_HZ, troubles.TOO_LITTLE)
         elif joined.parts:
             start = joined.position[0], _earliest(joined).first_number
             self._unclaimed[start] = joined
-            yield InputError(troubles.NUMBERS_FELL if joined.refused else troubles.UNMATCHED)
+            yield Trouble(troubles.NUMBERS_FELL if joined.refused else troubles.UNMATCHED)
 
-    def _passed_over(self, following: Joined, unix_s: float) -> Iterator[Parsed]:
+    def _passed_over(self, following: Joined, unix_s: float) -> Iterator[Handed]:
         """The acquisitions that too few ports sent. Until a later one began, the others could have been late."""
         next_start = following.position[0], _earliest(following).first_number
         # Only a port that is in the frames on both sides is known to have sent other shots between them.
@@ -146,16 +149,56 @@ class Acquisitions:
                 yield self._lost(joined.position, joined.ticks / TICKS_HZ, troubles.TOO_LITTLE)
                 yield from self.end()
 
-    def _lost(self, position: Position, time_s: float, reason: str) -> Image:
-        return self._image(position, time_s, InputError(reason), [troubles.DROPPED + reason])
+    def _placed(self, frame: Frame, joined: Joined, warnings: list[str]) -> RingFrame:
+        """With the slots of the parts that are to be used, or with the reason for which it is lost."""
+        position, time_s, n_ports = joined.position, joined.ticks / TICKS_HZ, self._layout.n_ports
+        parts = {located.part.place: located.part for located in joined.parts}
+        arrivals = [frame.arrivals[place] if place in parts else None for place in range(n_ports)]
+        self._lockstep.note(position[1], [arrival.flash if arrival else -1 for arrival in arrivals])
+        slots = [arrival.slot if arrival else MASKED for arrival in arrivals]
+        if joined.refused or NO_ROOM in slots:
+            handed = self._lost(
+                position, time_s, troubles.NUMBERS_FELL if joined.refused else troubles.NO_ROOM
+            )
+        else:
+            handed, n_rows = self._frame(position, time_s), 0
+            for place in range(n_ports):
+                if why_masked := self._why_masked(place, slots[place], joined):
+                    slots[place] = MASKED
+                    warnings.append(why_masked.format(place))
+                    continue
+                n_rows += (caught := parts[place].packet_number * ROWS_A_PACKET)
+                if caught < self._layout.rows:
+                    warnings.append(troubles.LOST_PACKETS)
+            handed.warnings = tuple(warnings)
+            if n_rows >= LEAST_SHARE * n_ports * self._layout.rows:
+                handed.slots = tuple(slots)
+                lacking = [place for place, slot in enumerate(slots) if slot == MASKED]
+                self.dead_modules.note(lacking, frame.opened_at)
+            else:
+                handed.why_lost = troubles.TOO_LITTLE
+        handed.published_after = max(arrival.published_after for arrival in arrivals if arrival)
+        handed.settings = frozenset(part.det_spec3 & SETTING_BITS for part in parts.values())
+        self._free_all_but(frame, handed.slots)
+        return handed
 
-    def _image(
-        self, position: Position, time_s: float, pixels: Array | InputError, warnings: list[str]
-    ) -> Image:
+    def _why_masked(self, place: int, slot: int, joined: Joined) -> str:
+        if slot == MASKED:
+            return troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT
+        return troubles.OUT_OF_STEP if place in self._lockstep.masked else ""
+
+    def _free_all_but(self, frame: Frame, slots: tuple[int, ...]) -> None:
+        for place, arrival in frame.arrivals.items():
+            if not slots or slots[place] == MASKED:
+                self._free(place, arrival.slot)
+
+    def _lost(self, position: Position, time_s: float, reason: str) -> RingFrame:
+        return replace(self._frame(position, time_s), why_lost=reason, warnings=(troubles.DROPPED + reason,))
+
+    def _frame(self, position: Position, time_s: float) -> RingFrame:
         if not self._last or position > self._last:
             self._last, self._last_time_s = position, time_s
-        number = position[1] - self.latest.first_number
-        return Image(self.latest.key, number, time_s, pixels, warnings=tuple(warnings))
+        return RingFrame(self.latest.key, position[1] - self.latest.first_number, time_s)
 
     def _resumes(self, stretch: Stretch, began_at: float, origin: float, time_s: float) -> bool:
         """Whether a restarted gateway's first frame is of the acquisition that it knew before.
@@ -183,26 +226,3 @@ def _earliest(joined: Joined) -> Stretch:
     """That of the port which caught most of the acquisition's start."""
     stretches = (located.stretch for located in joined.parts)
     return min(stretches, key=lambda stretch: (stretch.first_number, stretch.place))
-
-
-def _masked(frame: Frame, joined: Joined, warnings: list[str]) -> Array | InputError:
-    """The frame's pixels, or why it is lost. It adds to `warnings`."""
-    if joined.refused or not frame.pixels.size:
-        reason = troubles.NUMBERS_FELL if joined.refused else troubles.NO_ROOM
-        warnings.append(troubles.DROPPED + reason)
-        return InputError(reason)
-    n_ports, rows, columns = frame.pixels.shape
-    parts = {located.part.place: located.part for located in joined.parts}
-    n_rows = 0
-    for place in range(n_ports):
-        if place not in parts or place not in frame.filled:
-            frame.pixels[place] = MISSING
-            warnings.append(
-                (troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT).format(place)
-            )
-            continue
-        n_rows += (caught := parts[place].packet_number * ROWS_A_PACKET)
-        if caught < rows:
-            warnings.append(troubles.LOST_PACKETS)
-    enough = n_rows >= LEAST_SHARE * n_ports * rows
-    return frame.pixels.reshape(-1, columns) if enough else InputError(troubles.TOO_LITTLE)

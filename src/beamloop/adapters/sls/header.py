@@ -37,7 +37,9 @@ class Part(msgspec.Struct, rename="camel", gc=False):
     packet_number: _Count  # How many packets were caught.
     timestamp: _Count
     det_spec3: _Count  # The module's settings: gain mode, storage cell and so on.
-    file_index: int = 0  # `acquire` raises it if slsReceiver writes files. A restarted receiver begins at 0.
+    file_index: _Count = (
+        0  # `acquire` raises it if slsReceiver writes files. A restarted receiver begins at 0.
+    )
     add_json_header: UserFields = UserFields()
 
     @property

@@ -4,10 +4,14 @@ The stream has only a count of packets, so a duplicate makes up for a lost one. 
 that repeats an earlier one exactly is that earlier one.
 """
 
-from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
+import numpy as np
+
+from beamloop.science.compile.jit import kernel
+from beamloop.science.lost_packets import MISSING, PACKET_COLUMNS, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
-_PARTS_KEPT = 2500  # slsReceiver's default `rx_fifodepth` is no larger.
+# slsReceiver's default `rx_fifodepth` is at most 2,500 parts. On average, those put 1.2 packets into each bucket.
+_BUCKET_BITS, _BUCKET_SIZE = 18, 8
 _WORDS_COMPARED = 512
 _LEAST_VALUES = 8  # Among the words compared. Fewer show pixels without noise, as in a dead chip.
 
@@ -16,22 +20,44 @@ class StalePackets:
     """Those of one port."""
 
     def __init__(self) -> None:
-        self._older, self._newer, self._n_parts = set[int](), set[int](), 0
+        self._buckets = np.zeros((1 << _BUCKET_BITS, _BUCKET_SIZE), np.uint64)  # Of digests, newest first.
+        self._weights = np.random.default_rng(0).integers(1 << 64, size=_WORDS_COMPARED // 2, dtype=np.uint64)
+        self.mask(
+            np.zeros((ROWS_A_PACKET, PACKET_COLUMNS), np.uint16)
+        )  # The first part must not wait for the kernel.
 
     def mask(self, pixels: Array) -> int:
         """Mark the stale packets of the next part as lost, and return their number."""
         packets = pixels.reshape(len(pixels) // ROWS_A_PACKET, -1)
-        hashes = list(
-            map(hash, packets[:, :_WORDS_COMPARED].view(f"V{2 * _WORDS_COMPARED}").ravel().tolist())
-        )
-        known = self._older.intersection(hashes) | self._newer.intersection(hashes)
-        self._newer.update(hashes)
-        self._n_parts += 1
-        if self._n_parts % _PARTS_KEPT == 0:
-            self._older, self._newer = self._newer, set()
-        stale = [at for at, it in enumerate(hashes) if it in known and packets[at, 0] != MISSING]
-        if 2 * len(stale) > len(packets):  # A test pattern.
+        repeats = np.zeros(len(packets), np.bool_)
+        n_repeats = _find_repeats(packets.view(np.uint32), self._weights, self._buckets, repeats)
+        if not n_repeats or 2 * n_repeats > len(packets):  # So many are a test pattern.
             return 0
-        stale = [at for at in stale if len(set(packets[at, :_WORDS_COMPARED].tolist())) >= _LEAST_VALUES]
+        stale = [
+            at
+            for at in np.flatnonzero(repeats).tolist()
+            if len(set(packets[at, :_WORDS_COMPARED].tolist())) >= _LEAST_VALUES
+        ]
         packets[stale] = MISSING
         return len(stale)
+
+
+@kernel(nogil=False)
+def _find_repeats(pairs: Array, weights: Array, buckets: Array, repeats: Array) -> int:
+    """Mark the packets that an earlier part had too, and remember the others. Padding is neither."""
+    digests, shift = np.zeros(len(pairs), np.uint64), np.uint64(64 - _BUCKET_BITS)
+    for packet in range(len(pairs)):
+        digest = np.uint64(0)
+        for at in range(len(weights)):
+            digest += weights[at] * np.uint64(pairs[packet, at])
+        digests[packet] = (digest | np.uint64(1)) * np.uint64(pairs[packet, 0] & MISSING != MISSING)
+    for packet, digest in enumerate(digests):
+        for at in range(_BUCKET_SIZE):
+            repeats[packet] |= (buckets[digest >> shift, at] == digest) & (digest != 0)
+    for packet, digest in enumerate(digests):
+        if digest and not repeats[packet]:
+            bucket = buckets[digest >> shift]
+            for at in range(_BUCKET_SIZE - 1, 0, -1):
+                bucket[at] = bucket[at - 1]
+            bucket[0] = digest
+    return int(repeats.sum())

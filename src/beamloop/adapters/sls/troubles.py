@@ -22,6 +22,10 @@ MISMATCHED = _MASKED.format(
     "Its frame numbers or acquisition id differ from the other ports', as after a restart, a missed trigger or a long "
     f"delay. {_BRING_IN_STEP}",
 )
+OUT_OF_STEP = (
+    "detector: port {} is masked, since hits show that it is a shot out of step with the others. Frames from just "
+    "before this hold another shot's pixels there. Synchronise the modules, or arm them all before the first trigger."
+)
 OUT_OF_ORDER = (
     "Port {} sends frames whose numbers the gateway has already passed, so they are not used. Either it is late, or "
     f"its numbers differ from the other ports'. {_BRING_IN_STEP}"

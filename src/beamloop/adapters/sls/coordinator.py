@@ -1,0 +1,162 @@
+"""The process that joins the ports' parts into frames, and deals those out to the lanes. It never touches a pixel."""
+
+import asyncio
+import itertools
+import logging
+import math
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+import msgspec
+import numpy as np
+
+from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
+from beamloop.adapters.sls.admission import Admission
+from beamloop.adapters.sls.buffer import FrameBuffer
+from beamloop.adapters.sls.handover import FrameBatch, Handed, RingFrame, TakeFrames, Trouble
+from beamloop.adapters.sls.reports import REPORT, Event, reported_part
+from beamloop.adapters.sls.ring import Ring
+from beamloop.errors import InputError
+from beamloop.net.host import Host
+
+log = logging.getLogger(__name__)
+
+_ACQUISITION_FILE = "acquisition-1.msgpack"  # The number is the format's version.
+_TICK_S, _BATCH_FRAMES = 0.008, 16  # Each batch has a cost, whatever it holds.
+_ANSWER_WITHIN_S = 0.02  # The counter takes a lane that it does not hear from to be held up.
+_CLEAR_WITHIN_S = 0.15
+
+
+class _Request(NamedTuple):
+    made_at: float
+    answer: asyncio.Future[FrameBatch]
+
+
+class Coordinator:
+    """Each of `readers` gives the reports that one port has made since it was last asked."""
+
+    def __init__(self, host: Host, ring: Ring, readers: Sequence[Callable[[], bytes]]) -> None:
+        earlier = None
+        with suppress(OSError, msgspec.DecodeError):
+            earlier = msgspec.msgpack.decode(host.disk.read(_ACQUISITION_FILE), type=Acquisition)
+        self._host, self._ring, self._readers = host, ring, readers
+        self.acquisitions = Acquisitions(host.random, earlier, ring.layout, self._free)
+        self._noted = self.acquisitions.latest
+        self._buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
+        self._admission = Admission(ring)
+        self._numbers = [0] * len(readers)  # The latest of each port.
+        self._trouble: list[Handed] = []
+        self._requests: dict[int, _Request] = {}  # By lane.
+        self._lent = defaultdict[int, dict[int, list[tuple[int, ...]]]](
+            dict
+        )  # By lane and ticket: frames' slots.
+        self._tickets = itertools.count()
+        self._dealt_at = -math.inf
+        self._hung_up = False
+
+    def hang_up(self) -> None:
+        """Take in no more reports, and deal out what has arrived without waiting for the rest."""
+        self._read_reports()
+        self._hung_up = True
+
+    async def answer(self, request: TakeFrames) -> FrameBatch:
+        """The lane's next batch, once there is one."""
+        self.take_back(request.lane, request.holding)
+        waiting = self._requests[request.lane] = _Request(self._host.now(), asyncio.Future())
+        return await waiting.answer
+
+    def take_back(self, lane: int, but: Sequence[int] = ()) -> None:
+        """Free the lane's batches but for these tickets, and give it no more until it asks again."""
+        lent = self._lent[lane]
+        for ticket in lent.keys() - but:
+            slots = np.array(lent.pop(ticket))
+            self._ring.lent[np.nonzero(slots >= 0)[1], slots[slots >= 0]] = False
+            self._admission.note_returned(len(slots), self._host.now())
+        if lane in self._requests:
+            self._give(lane, [])
+
+    async def run(self) -> NoReturn:
+        while True:
+            now = self._host.now()
+            # Reports from before these times are in the pipes by now, so the times are read first.
+            n_clear = np.count_nonzero(self._ring.clear_at > now - _CLEAR_WITHIN_S)
+            if not self._hung_up:
+                self._read_reports()
+            newest = sorted(self._numbers)[len(self._numbers) // 2]
+            self._admission.decide(newest, sum(map(self._n_frames_in, self._lent)), now)
+            await self._deal(now)
+            is_drained = self._buffer.is_empty and (self._hung_up or 2 * n_clear >= len(self._readers))
+            for lane in self._waiting_lanes():
+                made_at = self._requests[lane].made_at
+                if now >= made_at + _ANSWER_WITHIN_S and (is_drained or self._dealt_at >= made_at):
+                    self._give(lane, [])
+            await asyncio.sleep(now + _TICK_S - self._host.now())
+
+    def _read_reports(self) -> None:
+        shape = self._ring.layout.columns, self._ring.layout.rows
+        for port, read in enumerate(self._readers):
+            for fields in np.frombuffer(read(), REPORT).tolist():
+                if fields[0] == Event.END:
+                    self._buffer.end(port)
+                elif fields[0] == Event.TROUBLE:
+                    self._trouble = [Trouble(self._ring.troubles[port].decode(errors="replace"))]
+                else:
+                    part, arrival = reported_part(fields, shape)
+                    self._numbers[port] = part.frame_number
+                    try:
+                        self._buffer.add(port, part, arrival)
+                    except InputError as error:
+                        self._trouble = [Trouble(str(error))]
+
+    async def _deal(self, now: float) -> None:
+        """Each lane that waits gets a batch while there are frames, the least busy first."""
+        for lane in sorted(self._waiting_lanes(), key=self._n_frames_in):
+            messages, self._trouble = self._trouble, []
+            frames = self._buffer.take(
+                now, math.inf if self._hung_up else _BATCH_FRAMES, wait=not self._hung_up
+            )
+            for frame, joined in frames:
+                messages += self.acquisitions.messages(
+                    frame, joined, self._host.unix_time() - self._host.now()
+                )
+            messages += self.acquisitions.end() if self._buffer.has_ended else ()
+            await self._note_acquisition()
+            if messages:
+                self._dealt_at = now
+                self._give(lane, messages)
+            if len(frames) < _BATCH_FRAMES:
+                return
+
+    def _give(self, lane: int, messages: list[Handed]) -> None:
+        ticket = next(self._tickets)
+        if slots := [
+            message.slots for message in messages if isinstance(message, RingFrame) and message.slots
+        ]:
+            self._lent[lane][ticket] = slots
+        if not (answer := self._requests[lane].answer).done():
+            answer.set_result(FrameBatch(ticket, messages))
+
+    def _waiting_lanes(self) -> list[int]:
+        """Those that have waited longest come first."""
+        waiting = (lane for lane, request in self._requests.items() if not request.answer.done())
+        return sorted(waiting, key=lambda lane: self._requests[lane].made_at)
+
+    def _n_frames_in(self, lane: int) -> int:
+        return sum(map(len, self._lent[lane].values()))
+
+    def _free(self, place: int, slot: int) -> None:
+        if slot >= 0:
+            self._ring.lent[place, slot] = False
+
+    async def _note_acquisition(self) -> None:
+        """It is on disk before any lane hears of it."""
+        if (latest := self.acquisitions.latest) is not self._noted:
+            self._noted = latest
+            try:
+                await self._host.offload(
+                    self._host.disk.replace, _ACQUISITION_FILE, msgspec.msgpack.encode(latest)
+                )
+            except OSError as error:
+                log.warning("cannot write %s, so a restart may begin a new run: %s", _ACQUISITION_FILE, error)

@@ -1,0 +1,144 @@
+"""The process of one port. It reads each part straight into the ring, and reports it to the coordinator.
+
+It reads on even if the ring is full, and then discards the pixels. If a port were left unread instead, slsReceiver
+would drop other frames for each port, and few would be whole.
+"""
+
+import logging
+import math
+import os
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing
+from typing import NoReturn, Protocol
+
+import msgspec
+
+from beamloop.adapters.gateway.launching import be_child
+from beamloop.adapters.sls.flashes import Flashes
+from beamloop.adapters.sls.header import Part, parse_header
+from beamloop.adapters.sls.reports import Arrival, Event, part_report, report_of
+from beamloop.adapters.sls.ring import MASKED, NO_ROOM, SKIP_TABLE, Layout, Ring
+from beamloop.adapters.sls.stale_packets import StalePackets
+from beamloop.adapters.sls.subscriber import Subscriber
+from beamloop.errors import InputError
+from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
+
+log = logging.getLogger(__name__)
+
+_REDIAL_S = 0.05
+_NOWHERE = memoryview(bytearray())
+
+
+class PortTask(msgspec.Struct, frozen=True):
+    """All that the process is told."""
+
+    name: str  # Of the gateway.
+    port: int
+    address: str
+    layout: Layout
+    ring: int  # These two are file descriptors.
+    reports: int
+
+
+class Stream(Protocol):
+    """What a `PortReader` needs of a `Subscriber`."""
+
+    more: bool
+    clear_at: float
+
+    def read(self) -> bytes: ...
+
+    def read_into(self, target: memoryview) -> int: ...
+
+
+class PortReader:
+    """Takes in one port's messages. `tell` passes a report on."""
+
+    def __init__(
+        self, ring: Ring, port: int, tell: Callable[[bytes], object], clock: Callable[[], float]
+    ) -> None:
+        self._ring, self._port, self._tell, self._clock = ring, port, tell, clock
+        self._stale, self._flashes = StalePackets(), Flashes()
+        self._place = -1  # The one that it has claimed.
+
+    def take(self, stream: Stream) -> None:
+        """Read one message."""
+        published_after, header = stream.clear_at, stream.read()
+        try:
+            part = parse_header(header, self._ring.layout.n_ports, self._ring.layout.frame_shape)
+        except InputError as error:
+            self.complain(str(error))
+        else:
+            if part is None:
+                self._tell(report_of(Event.END))
+            else:
+                self._take_part(stream, part, published_after)
+        while stream.more:
+            stream.read_into(_NOWHERE)
+
+    def complain(self, trouble: str) -> None:
+        self._ring.troubles[self._port] = trouble.encode()
+        self._tell(report_of(Event.TROUBLE))
+
+    def _take_part(self, stream: Stream, part: Part, published_after: float) -> None:
+        arrived_at, slot, flash = self._clock(), self._slot_for(part), -1
+        if slot >= 0:
+            pixels = self._ring.cells[slot, part.place]
+            size = stream.read_into(pixels.data.cast("B")) if stream.more else 0
+            n_packets = len(pixels) // ROWS_A_PACKET
+            if size != pixels.nbytes:
+                self.complain(
+                    f"Port {part.place} sent {size} bytes of pixels, not {pixels.nbytes}. It is masked."
+                )
+                slot = MASKED
+            else:
+                part.packet_number = max(part.packet_number - self._stale.mask(pixels), 1)
+                if not (n_lost := n_packets - part.packet_number):
+                    flash = self._flashes.has_one(pixels, part.det_spec3)
+                # The stream does not say which packets were lost. So a part counts only if padding shows each of them.
+                elif (pixels.reshape(n_packets, -1).min(axis=1) == MISSING).sum() != n_lost:
+                    slot = MASKED
+        report = part_report(part, Arrival(slot, arrived_at, published_after, flash))
+        if slot >= 0:
+            self._ring.lent[part.place, slot] = True
+        self._tell(report)
+
+    def _slot_for(self, part: Part) -> int:
+        if part.place != self._place and self._ring.claim(part.place):
+            self._place = part.place
+        if part.place != self._place or not part.packet_number:
+            return MASKED
+        if self._ring.skipped[part.frame_number % SKIP_TABLE] == part.frame_number:
+            return NO_ROOM
+        return self._ring.slot_for(part.place, part.frame_number)
+
+
+async def _read_for_ever(task: PortTask) -> NoReturn:
+    """It never awaits, since blocking calls are the cheapest way to read one socket."""
+    ring = Ring(task.layout, task.ring)
+    reader = PortReader(ring, task.port, lambda report: os.write(task.reports, report), time.monotonic)
+    # A port's place is known only from its parts, but is usually its number.
+    threading.Thread(target=ring.map_usual_slots, args=[task.port], daemon=True).start()
+    while True:
+        try:
+            with closing(Subscriber(task.address)) as subscriber:
+                ring.clear_at[task.port] = subscriber.clear_at
+                subscriber.subscribe()
+                while True:
+                    if subscriber.has_message():
+                        reader.take(subscriber)
+                    ring.clear_at[task.port] = subscriber.clear_at
+        except InputError as error:
+            reader.complain(str(error))
+        except OSError as error:
+            log.debug("no stream from %s: %r", task.address, error)
+        ring.clear_at[task.port] = (
+            math.inf
+        )  # A publisher keeps nothing for a subscriber that is not connected.
+        time.sleep(_REDIAL_S)
+
+
+if __name__ == "__main__":
+    be_child(PortTask, lambda task: f"{task.name}.port{task.port}", _read_for_ever)

@@ -1,0 +1,131 @@
+"""A port's own parts: its subscriber against a real libzmq, and what it sees in the pixels."""
+
+import socket
+import time
+from contextlib import closing, contextmanager
+
+import numpy as np
+import pytest
+import zmq
+
+from beamloop.adapters.sls.flashes import Flashes
+from beamloop.adapters.sls.lockstep import Lockstep
+from beamloop.adapters.sls.subscriber import Subscriber
+from beamloop.deploy.layout import free_addresses
+from beamloop.errors import InputError
+
+
+@contextmanager
+def publishing(kind=zmq.XPUB):
+    with zmq.Context() as context, context.socket(kind) as publisher:
+        publisher.linger = 0
+        publisher.bind(f"tcp://{(address := next(free_addresses()))}")
+        yield publisher, address
+
+
+@contextmanager
+def subscribed():
+    with publishing() as (publisher, address), closing(Subscriber(address)) as subscriber:
+        subscriber.subscribe()
+        assert publisher.recv() == b"\x01"
+        yield publisher, subscriber
+
+
+def await_message(subscriber):
+    while not subscriber.has_message():
+        pass
+
+
+@pytest.mark.parametrize("size", [0, 1, 255, 256, 2039, 2048, 1 << 19, 3 << 20])
+def test_a_part_is_read_into_a_target_of_its_size_and_is_discarded_otherwise(size):
+    parts = [np.random.default_rng(seed).bytes(size) for seed in range(3)]
+    with subscribed() as (publisher, subscriber):
+        for part in parts:
+            publisher.send_multipart([b"header", part])
+        for part, room in zip(parts, [size, size + 1, size], strict=True):
+            await_message(subscriber)
+            assert (subscriber.read(), subscriber.more) == (b"header", True)
+            assert subscriber.read_into(memoryview(target := bytearray(room))) == size
+            assert target == (part if room == size else bytes(room))
+            assert not subscriber.more
+
+
+def test_a_stream_is_known_to_be_clear_only_once_its_backlog_has_been_read():
+    with subscribed() as (publisher, subscriber):
+        for _ in range(200):
+            publisher.send_multipart([b"header", bytes(1 << 19)])
+        published_at = time.monotonic()
+        for _ in range(200):
+            await_message(subscriber)
+            assert subscriber.clear_at < published_at
+            subscriber.read()
+            subscriber.read_into(memoryview(bytearray(1 << 19)))
+            time.sleep(0.001)
+        while subscriber.clear_at < published_at:
+            assert not subscriber.has_message()
+
+
+def test_a_publisher_that_goes_away_is_noticed():
+    with subscribed() as (publisher, subscriber):
+        publisher.close()
+        with pytest.raises(ConnectionError):
+            await_message(subscriber)
+
+
+def test_a_socket_of_another_kind_is_refused_by_name(monkeypatch):
+    with publishing(zmq.PUSH) as (_, address), pytest.raises((InputError, ConnectionError)):
+        Subscriber(address)
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        theirs.sendall(b"HTTP/1.1 400 Bad Request\r\n")
+        monkeypatch.setattr(socket, "create_connection", lambda *_: ours)
+        monkeypatch.setattr(socket.socket, "setsockopt", lambda *_: None)
+        with pytest.raises(InputError, match="no ZeroMQ publisher"):
+            Subscriber(address)
+
+
+class Module:
+    """Raw words of 32 rows, with a pedestal for each storage cell, a pixel that is stuck and one that flickers."""
+
+    def __init__(self, seed, background):
+        self.random, self.flashes = np.random.default_rng(seed), Flashes()
+        self.pedestals = self.random.normal(2500, 150, (2, 32, 1024))
+        self.pedestals[seed % 2, 9, 9] = 16000
+        self.blanks = self.random.poisson(background, (40, 32, 1024))
+
+    def flash(self, n_spots, cell):
+        photons = self.blanks[self.random.integers(len(self.blanks))].copy()
+        photons.flat[self.random.integers(photons.size, size=n_spots)] += 30
+        words = np.where(photons > 25, 0x4000 + 13_500, self.pedestals[cell] + 480 * photons).astype(
+            np.uint16
+        )
+        words[0, 0], words[20, 0] = 0xC000, self.random.choice([2500, 0x4000 + 13_500])
+        return self.flashes.has_one(words, cell << 8)
+
+
+@pytest.mark.parametrize(("background", "hit_rate"), [(0.1, 0.05), (3, 0.6)])
+@pytest.mark.parametrize("late", [0, 1])
+def test_the_pixels_of_hits_show_which_module_is_out_of_step(background, hit_rate, late):
+    modules, lockstep = [Module(seed, background) for seed in range(3)], Lockstep(3)
+    hits = np.random.default_rng(9).random(801) < hit_rate
+    for number in range(800):
+        shots = number, number + late, number
+        flashes = [
+            module.flash(3 * hits[shot], number % 2) for module, shot in zip(modules, shots, strict=True)
+        ]
+        lockstep.note(number, flashes)
+        assert lockstep.masked <= ({1} if late else set())
+    assert lockstep.masked == ({1} if late else set())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_ports_in_step_are_not_masked_by_lone_flashes_or_by_crystals_that_stay_in_the_beam(seed):
+    random, lockstep = np.random.default_rng(seed), Lockstep(8)
+    jet = np.repeat(random.choice([0, 0.02, 0.6], 30), 100)
+    hits = np.convolve(random.random(len(jet)) < jet, np.ones(1 + seed), "same") > 0
+    seen = random.random((len(jet), 8)) < hits[:, None] * random.uniform(0, 1, 8) + random.choice(
+        [0, 0.01, 0.3], 8
+    )
+    for number, flashes in enumerate(seen.astype(int).tolist()):
+        lockstep.note(number, flashes)
+        assert not lockstep.masked
