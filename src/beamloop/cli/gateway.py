@@ -6,15 +6,18 @@ from typing import Annotated
 
 import typer
 
+_USUAL_FILE = Path("cluster.toml")
+
 
 def gateway(
     detector: Annotated[
-        str,
+        str | None,
         typer.Argument(
-            metavar="HOST[:PORT]", help="The detector's Stream V2 socket, or slsReceiver's first."
+            metavar="HOST[:PORT]",
+            help="The detector's Stream V2 socket, or slsReceiver's first. Not with --source.",
         ),
-    ],
-    cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
+    ] = None,
+    cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = _USUAL_FILE,
     simplon: Annotated[
         str | None,
         typer.Option(
@@ -53,8 +56,14 @@ def gateway(
             min=1, max=64, metavar="PORTS", help="Read a JUNGFRAU, from so many ZeroMQ ports of slsReceiver."
         ),
     ] = None,
+    source: Annotated[
+        str | None, typer.Option(metavar="MODULE:FUNCTION", help="Take frames from a generator of your own.")
+    ] = None,
+    knobs: Annotated[
+        str | None, typer.Option(metavar="MODULE:NAME", help="With --source: a dict of (get, set) by knob.")
+    ] = None,
 ) -> None:
-    """Feed the cluster from a DECTRIS detector or a JUNGFRAU, and serve as its frame counter."""
+    """Feed the cluster from a DECTRIS detector, a JUNGFRAU or your own source, and serve as its frame counter."""
     from beamloop.adapters.gateway.launching import default_receivers
     from beamloop.adapters.gateway.receiver import Shares
     from beamloop.config.file import read_cluster
@@ -62,9 +71,22 @@ def gateway(
     from beamloop.errors import InputError, require
     from beamloop.model.addresses import split_address
 
-    cluster = read_cluster(cluster_file)
+    if source and (jungfrau or simplon or first_lane or standby or channel or cluster_file != _USUAL_FILE):
+        raise InputError(
+            "--source takes only a cluster file, --knobs, --receivers, --buffer-gib and --cores."
+        )
+    if not source and (knobs or not detector):
+        raise InputError(
+            "Name the detector's HOST, or give --source MODULE:FUNCTION. --knobs goes with --source."
+        )
+    cluster = read_cluster(Path(detector) if source and detector else cluster_file)
     counters, receivers = cluster.instrument.counters, receivers or default_receivers(cluster)
     cores = cores or len(os.sched_getaffinity(0))
+    if source or not detector:
+        from beamloop.adapters.source.launch import run_gateway as run_source
+
+        run_source(cluster, source or "", knobs, receivers, int((buffer_gib or 4) * 2**30), cores)
+        return
     if jungfrau:
         from beamloop.adapters.sls import launch
 

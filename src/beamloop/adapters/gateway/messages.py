@@ -9,6 +9,7 @@ import numpy.typing as npt
 from beamloop.edge.protocol import CompressedFrame
 from beamloop.errors import InputError
 from beamloop.model.header import DetectorHeader
+from beamloop.model.records import NO_TAG
 
 Pixels = CompressedFrame | npt.NDArray[Any]
 
@@ -37,6 +38,9 @@ class Image(NamedTuple):
     # What its modules record. With any, it waits for the lane's reducer, whose calibration must fit them.
     jungfrau_settings: frozenset[int] = frozenset()
     slot: int = 0  # Its place in a pulse train, or its storage cell.
+    monitor: float = math.nan
+    photon_ev: float = math.nan
+    tag: int = NO_TAG  # Its place among the cluster file's `names`.
     # For pixels in the source's own memory, which it bounds itself. It is called once they are needed no more.
     give_back: Callable[[], object] | None = None
 

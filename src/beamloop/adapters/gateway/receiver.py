@@ -29,7 +29,7 @@ from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
 from beamloop.edge.reduce_block import misfit_of
 from beamloop.edge.sending.losses import KEPT_ONCE
 from beamloop.errors import InputError, Refused, Unreachable
-from beamloop.model.records import FRAME_INFO, Table
+from beamloop.model.records import FRAME_INFO, NO_TAG, Table
 from beamloop.net.host import Host
 from beamloop.science.jungfrau_settings import CELL_SHIFT
 
@@ -293,14 +293,20 @@ class Receiver:
     def _offer(self, run: int, block: _Offered) -> None:
         images, saturation = block.images, block.saturation
         info = np.array(
-            [(it.number, it.time_s, np.nan, np.nan, it.slot, self._number) for it in images], FRAME_INFO
+            [(it.number, it.time_s, it.monitor, it.photon_ev, it.slot, self._number) for it in images],
+            FRAME_INFO,
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
-        self._offered[id(info)] = block
+        self._offered[id(info)], tags = block, [image.tag for image in images]
         settings = {it for image in images for it in image.jungfrau_settings}
         try:
             self._lane.offer(
-                run, info, Loan(frames), jungfrau_settings=tuple(settings), taken_after=block.taken_after
+                run,
+                info,
+                Loan(frames),
+                tags=tags if min(tags) < NO_TAG else None,
+                jungfrau_settings=tuple(settings),
+                taken_after=block.taken_after,
             )
         except InputError as error:
             self._on_lost(run, info, str(error))

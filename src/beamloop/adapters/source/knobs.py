@@ -1,0 +1,88 @@
+"""Knobs that are plain functions: one to get the position, one to set it, and perhaps one to stop."""
+
+import logging
+import threading
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
+from numbers import Real
+from typing import Any, NamedTuple
+
+from beamloop.config.instrument import InstrumentConfig, same_position
+from beamloop.control.instrument import KnobReading, Setting
+from beamloop.errors import InputError, Refused
+
+log = logging.getLogger(__name__)
+
+
+class _Functions(NamedTuple):
+    get: Callable[[], Any]
+    set: Callable[[Any], object]
+    stop: Callable[[], object] = lambda: None
+
+
+class PlainKnobs:
+    """They are asked at each reading, so a reading is never old. Each `set` runs on a thread of its own.
+
+    A knob is moving while its `set` has not returned, or if its position has changed since the reading before.
+    """
+
+    def __init__(self, config: InstrumentConfig, functions: Any) -> None:
+        self._configs = {name: knob for name, knob in config.knobs.items() if not (knob.pv or knob.manual)}
+        if not isinstance(functions, Mapping) or functions.keys() != self._configs.keys():
+            raise InputError(
+                "--knobs must name a dict with an entry for each knob of the cluster file that has no `pv` and is not "
+                f"`manual`. Those are: {', '.join(self._configs) or 'none'}."
+            )
+        for name, own in functions.items():
+            if not (isinstance(own, tuple | list) and 2 <= len(own) <= 3 and all(map(callable, own))):
+                raise InputError(f"The knob {name} needs the functions (get, set) or (get, set, stop).")
+        self._functions = {name: _Functions(*own) for name, own in functions.items()}
+        self._positions: Setting = {}  # Where each knob was last seen to have moved to.
+        self._moves = Counter[str]()
+        self._setting: dict[str, threading.Thread] = {}
+
+    def read(self) -> KnobReading:
+        moving = any(thread.is_alive() for thread in self._setting.values())
+        values = {name: self._position_of(name) for name in self._functions}
+        for name, value in values.items():
+            if not same_position(
+                self._positions.setdefault(name, value), value, self._configs[name].tolerance
+            ):
+                self._positions[name], moving = value, True
+                self._moves[name] += 1
+        return KnobReading(values, moving, "", stamps={name: str(self._moves[name]) for name in values})
+
+    def move(self, command: str, targets: Setting) -> None:
+        if busy := [name for name, thread in self._setting.items() if name in targets and thread.is_alive()]:
+            raise Refused(f"The function that sets {busy[0]} has not returned from an earlier move.")
+        for name, target in targets.items():
+            self._moves[name] += 1
+            self._setting[name] = threading.Thread(target=self._set, args=(name, target), daemon=True)
+            self._setting[name].start()
+
+    def stop(self, command: str) -> None:
+        self.stop_knobs(command, self._functions)
+
+    def stop_knobs(self, command: str, knobs: Collection[str]) -> None:
+        for name in self._functions.keys() & knobs:
+            try:
+                self._functions[name].stop()
+            except Exception:  # The others must still be stopped.
+                log.exception("the function that stops %s has failed", name)
+
+    def _position_of(self, name: str) -> float | str:
+        try:
+            value = self._functions[name].get()
+        except Exception as error:
+            raise Refused(f"The function that gets {name} has failed with {error!r}.") from None
+        if not isinstance(value, Real | str):
+            raise Refused(
+                f"The function that gets {name} gave {value!r:.60}, which is no number and no name."
+            )
+        return str(value) if isinstance(value, str) else float(value)
+
+    def _set(self, name: str, target: float | str) -> None:
+        try:
+            self._functions[name].set(target)
+        except Exception:  # The agent then sees that the knob has missed its target.
+            log.exception("the function that sets %s has failed", name)

@@ -1,0 +1,173 @@
+"""A user's own generator and plain knobs: their parts alone, and the manual's example on real processes."""
+
+import asyncio
+import math
+import re
+import shutil
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters.gateway.messages import End, Image, Start
+from beamloop.adapters.source.frames import Runs
+from beamloop.adapters.source.knobs import PlainKnobs
+from beamloop.api.client.client import connect
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.file import write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.config.tags import TagsConfig
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.errors import BeamloopError, InputError, Refused
+from beamloop.model.records import NO_TAG
+from beamloop.science.geometry import tiled_geometry
+from tests.adapters import facility
+from tests.adapters.test_dectris import Beamline
+
+PAGE = Path(__file__).parents[2] / "docs/how-to/any-source.md"
+PIXELS = np.zeros((2, 2), np.uint16)
+
+
+def messages_of(*items, stream_delay_s=0.1):
+    cluster = replace(
+        Beamline(stream_delay_s=stream_delay_s).cluster, tags=TagsConfig(("off", "on"), "sender")
+    )
+    runs = Runs(cluster, "source")
+    return [message for item in items for message in runs.messages(item, 0.0)]
+
+
+def test_a_number_that_does_not_rise_begins_a_run():
+    messages = messages_of(*((number, PIXELS) for number in (700, 701, 705, 705, 3, 4)))
+    numbers = [message.number if isinstance(message, Image) else type(message) for message in messages]
+    assert numbers == [Start, 0, 1, 5, End, Start, 0, End, Start, 0, 1]
+    assert len({message.key for message in messages}) == 3
+    assert [at for at, message in enumerate(messages) if getattr(message, "warnings", ())] == [3]
+    assert messages[3].time_s == pytest.approx(0.05)
+
+
+def test_a_frame_carries_its_values_and_a_copy_of_its_pixels():
+    modules = np.arange(8.0).reshape(2, 2, 2)
+    values = {"time_s": 1e9, "monitor": 0, "photon_ev": 9000, "slot": 7, "tag": "off", "other": object()}
+    _, first, second = messages_of(
+        (1, modules, values), (2, PIXELS, {"time_s": 1e9 + 2}), stream_delay_s=None
+    )
+    modules[:] = 0
+    assert first.pixels.dtype == np.float32
+    assert first.pixels.tolist() == [[0, 1], [2, 3], [4, 5], [6, 7]]
+    assert (first.series_date_s, first.monitor, first.photon_ev, first.slot, first.tag) == (
+        1e9,
+        0,
+        9000,
+        7,
+        0,
+    )
+    assert (second.time_s, second.tag, math.isnan(second.monitor)) == (2, NO_TAG, True)
+    assert not np.shares_memory(second.pixels, PIXELS)
+
+
+@pytest.mark.parametrize(
+    ("pixels", "values", "cause"),
+    [
+        (None, {}, "no image"),
+        (PIXELS, {"tag": "dark"}, "'dark' is not among"),
+        (PIXELS, {"slot": -1}, "slot is -1"),
+    ],
+)
+def test_a_frame_that_cannot_be_used_is_counted_and_named(pixels, values, cause):
+    _, image = messages_of((1, pixels, values))
+    assert cause in str(image.pixels)
+    assert cause in image.warnings[0]
+
+
+@pytest.mark.parametrize("item", [PIXELS, None, (1.5, PIXELS), (1, PIXELS, 3), (1,), (1, PIXELS, {}, 4)])
+def test_an_item_of_another_form_is_refused(item):
+    with pytest.raises(InputError, match="must yield"):
+        messages_of(item)
+
+
+def test_a_source_must_say_how_late_it_can_be():
+    with pytest.raises(InputError, match="stream_delay_s"):
+        messages_of((1, PIXELS), stream_delay_s=None)
+
+
+def test_plain_knobs_show_a_move_a_turn_by_hand_and_a_failure():
+    config, position, arrived = Beamline().cluster.instrument, [0.0], threading.Event()
+    knobs = PlainKnobs(config, {"jet_um": (lambda: position[-1], lambda _: arrived.wait(), arrived.set)})
+    at_rest = knobs.read()
+    position.append(0.0005)
+    assert (knobs.read().moving, knobs.read().stamps) == (False, at_rest.stamps)
+    knobs.move("command", {"jet_um": 3.0})
+    assert (moving := knobs.read()).moving
+    assert moving.stamps != at_rest.stamps
+    with pytest.raises(Refused, match="has not returned"):
+        knobs.move("another", {"jet_um": 4.0})
+    knobs.stop("command")
+    while knobs.read().moving:
+        time.sleep(0.001)
+    position.append(1.0)
+    assert [knobs.read().moving, knobs.read().moving] == [True, False]
+    assert knobs.read().stamps != moving.stamps
+    position.clear()
+    with pytest.raises(Refused, match="IndexError"):
+        knobs.read()
+    for functions in {}, {"jet_um": float}, [float, float]:
+        with pytest.raises(InputError, match="jet_um"):
+            PlainKnobs(config, functions)
+
+
+@pytest.mark.system
+def test_the_source_and_knobs_of_the_manual_give_a_right_verdict(tmp_path):
+    example, addresses = re.search(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)[1], free_addresses()
+    assert len(example.splitlines()) <= 20
+    (tmp_path / "my_beamline.py").write_text(example)
+    shutil.copy(facility.__file__, tmp_path)
+    (tmp_path / "a.geom").write_text(tiled_geometry(facility.SHAPE, 0.4, 100.0, 9000).text())
+    knobs = {"jet_um": KnobConfig((-50, 50), upset_s=0), "dilution": KnobConfig((1, 20), lag_s=0.1)}
+    instrument = InstrumentConfig(next(addresses), next(addresses), knobs)
+    nodes = tuple(
+        node for node in local_nodes({}, addresses) if node.role not in ("archive", "broker", "worker")
+    )
+    cluster = Cluster(DetectorConfig("a.geom", facility.RATE_HZ), instrument, IndexingConfig(), nodes)
+    write_cluster(cluster, path := tmp_path / "cluster.toml")
+
+    def until(condition):
+        while True:
+            with suppress(BeamloopError), connect(f"http://{cluster.nodes('api')[0].address}") as client:
+                if (result := client.current()).kind == "steady" and condition(result):
+                    return result
+            time.sleep(0.2)
+
+    def steer(**targets):
+        with connect(f"http://{cluster.nodes('api')[0].address}") as client:
+            client.steer(**targets)
+
+    def experiment():
+        before = until(lambda result: result.edge.coverage.included > 10 * facility.RATE_HZ)
+        assert before.setting == {"jet_um": 0, "dilution": 1}
+        steer(jet_um=10)
+        after = until(
+            lambda result: result.setting["jet_um"] == 10 and result.verdict.hit_rate != "undecided"
+        )
+        assert after.verdict.hit_rate == "better"
+        assert not after.edge.stale
+        assert not after.edge.missing
+        steer(dilution=4)
+        until(lambda result: result.setting == {"jet_um": 10, "dilution": 4})
+
+    async def story():
+        async with Supervisor(path) as supervisor:
+            supervisor.start_all()
+            options = re.search(r"--gateway '(.*)'", PAGE.read_text())[1].split()
+            supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", *options, str(path)])
+            await asyncio.to_thread(experiment)
+            assert not supervisor.crashes
+
+    asyncio.run(story())
