@@ -99,9 +99,11 @@ def be_port(detector, port, address, words, orders):
     def wait(until, *others):
         """Meanwhile it answers each PING. Returns whether one of `others` can be read."""
         while link in (ready := select.select([link, *others], [], [], max(until - time.monotonic(), 0))[0]):
-            if not link.recv(9, socket.MSG_WAITALL):
-                raise SystemExit
-            link.sendall(b"\x04\x05\x04PONG")
+            try:
+                link.recv(9, socket.MSG_WAITALL)
+                link.sendall(b"\x04\x05\x04PONG")
+            except ConnectionError:  # The gateway has ended.
+                raise SystemExit from None
         return bool(ready)
 
     while True:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from random import Random
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT
@@ -21,6 +22,7 @@ from beamloop.adapters.sls.joiner import Joined
 from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ports import Position, Stretch
 from beamloop.adapters.sls.ring import MASKED, NO_ROOM, Layout
+from beamloop.model.records import Table
 from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
@@ -67,7 +69,8 @@ class Acquisitions:
         `unix_lead_s` is Unix time less the time of the clock by which parts arrive.
         """
         if not joined.accepted:
-            self._free_all_but(frame, ())
+            for place, arrival in frame.arrivals.items():
+                self._free(place, arrival.slot)
             yield from self._not_accepted(joined)
             return
         time_s, warnings = joined.ticks / TICKS_HZ, list[str]()
@@ -76,7 +79,7 @@ class Acquisitions:
         origin, unix_s = arrived_at - time_s, arrived_at + unix_lead_s
         began_at = origin + unix_lead_s
         if not joined.begins:
-            if self._accepted and joined.position[1] > self._accepted.position[1] + 1:
+            if self._last and joined.position[1] > self._last[1] + 1:
                 warnings.append(troubles.SKIPPED)
         elif self._accepted or not self._resumes(_earliest(joined), began_at, origin, time_s):
             if self._accepted and any(located.stretch.ended for located in self._accepted.parts):
@@ -91,6 +94,30 @@ class Acquisitions:
             self.latest = replace(self.latest, under_way=True, last_number=None)
         self._accepted, self._unclaimed = joined, {}
         yield self._placed(frame, joined, warnings)
+
+    def steady_frames(self, model: Joined, reports: Table) -> Iterator[RingFrame]:
+        """The frames of a steady stretch: see `joining`. `reports` is by frame and port, and begins with `model`'s."""
+        first, reports = reports[0], reports[1:]
+        places, shape = first["column"] * first["down"] + first["row"], (len(reports), self._layout.n_ports)
+        slots, flashes = np.full(shape, MASKED), np.full(shape, -1)
+        slots[:, places], flashes[:, places] = reports["slot"], reports["flash"]
+        columns = (
+            reports["number"][:, 0],
+            (model.ticks + reports["ticks"][:, 0] - first["ticks"][0]) / TICKS_HZ,
+            slots,
+            flashes,
+            reports["settings"] & SETTING_BITS,
+            reports["published_after"].max(axis=1),
+            reports["arrived_at"].min(axis=1),
+        )
+        for number, time_s, own_slots, own_flashes, settings, published_after, arrived_at in zip(
+            *(column.tolist() for column in columns), strict=True
+        ):
+            handed = self._frame((model.position[0], number), time_s)
+            handed.settings, handed.published_after = frozenset(settings), published_after
+            self._lockstep.note(number, own_flashes)
+            self._place(handed, own_slots, {}, model, arrived_at)
+            yield handed
 
     def end(self) -> Iterator[Ended]:
         """The end of the latest acquisition, once."""
@@ -150,47 +177,66 @@ class Acquisitions:
                 yield from self.end()
 
     def _placed(self, frame: Frame, joined: Joined, warnings: list[str]) -> RingFrame:
-        """With the slots of the parts that are to be used, or with the reason for which it is lost."""
-        position, time_s, n_ports = joined.position, joined.ticks / TICKS_HZ, self._layout.n_ports
-        parts = {located.part.place: located.part for located in joined.parts}
-        arrivals = [frame.arrivals[place] if place in parts else None for place in range(n_ports)]
-        self._lockstep.note(position[1], [arrival.flash if arrival else -1 for arrival in arrivals])
-        slots = [arrival.slot if arrival else MASKED for arrival in arrivals]
-        if joined.refused or NO_ROOM in slots:
-            handed = self._lost(
-                position, time_s, troubles.NUMBERS_FELL if joined.refused else troubles.NO_ROOM
-            )
-        else:
-            handed, n_rows = self._frame(position, time_s), 0
-            for place in range(n_ports):
-                if why_masked := self._why_masked(place, slots[place], joined):
-                    slots[place] = MASKED
-                    warnings.append(why_masked.format(place))
-                    continue
-                n_rows += (caught := parts[place].packet_number * ROWS_A_PACKET)
-                if caught < self._layout.rows:
-                    warnings.append(troubles.LOST_PACKETS)
-            handed.warnings = tuple(warnings)
-            if n_rows >= LEAST_SHARE * n_ports * self._layout.rows:
-                handed.slots = tuple(slots)
-                lacking = [place for place, slot in enumerate(slots) if slot == MASKED]
-                self.dead_modules.note(lacking, frame.opened_at)
-            else:
-                handed.why_lost = troubles.TOO_LITTLE
-        handed.published_after = max(arrival.published_after for arrival in arrivals if arrival)
-        handed.settings = frozenset(part.det_spec3 & SETTING_BITS for part in parts.values())
-        self._free_all_but(frame, handed.slots)
+        n_packets, parts = self._layout.rows // ROWS_A_PACKET, [located.part for located in joined.parts]
+        arrivals, slots, flashes = (
+            dict(frame.arrivals),
+            [MASKED] * self._layout.n_ports,
+            [-1] * self._layout.n_ports,
+        )
+        used = [arrivals.pop(part.place) for part in parts]
+        for part, arrival in zip(parts, used, strict=True):
+            slots[part.place], flashes[part.place] = arrival.slot, arrival.flash
+        for place, arrival in arrivals.items():
+            self._free(place, arrival.slot)
+        handed = self._frame(joined.position, joined.ticks / TICKS_HZ)
+        handed.settings, handed.warnings = (
+            frozenset(part.det_spec3 & SETTING_BITS for part in parts),
+            tuple(warnings),
+        )
+        handed.published_after = max(arrival.published_after for arrival in used)
+        self._lockstep.note(joined.position[1], flashes)
+        lost = {
+            part.place: n_packets - part.packet_number for part in parts if part.packet_number < n_packets
+        }
+        self._place(handed, slots, lost, joined, min(arrival.arrived_at for arrival in used))
         return handed
+
+    def _place(
+        self, handed: RingFrame, slots: list[int], lost: dict[int, int], joined: Joined, now: float
+    ) -> None:
+        """Fill in the slots that are to be used, or why the frame is lost, and free the other cells.
+
+        `lost` has the numbers of lost packets by place.
+        """
+        if min(slots) >= 0 and not (lost or self._lockstep.masked or joined.refused):
+            handed.slots = tuple(slots)
+            self.dead_modules.note((), now)
+            return
+        lacking = {
+            place: why for place, slot in enumerate(slots) if (why := self._why_masked(place, slot, joined))
+        }
+        n_lost = sum(count for place, count in lost.items() if place not in lacking)
+        if joined.refused or NO_ROOM in slots:
+            handed.why_lost = troubles.NUMBERS_FELL if joined.refused else troubles.NO_ROOM
+            handed.warnings += (troubles.DROPPED + handed.why_lost,)
+        else:
+            handed.warnings += tuple(why.format(place) for place, why in lacking.items())
+            handed.warnings += (troubles.LOST_PACKETS,) * bool(n_lost)
+            if len(slots) - len(lacking) - n_lost * ROWS_A_PACKET / self._layout.rows < LEAST_SHARE * len(
+                slots
+            ):
+                handed.why_lost = troubles.TOO_LITTLE
+            else:
+                handed.slots = tuple(MASKED if place in lacking else slot for place, slot in enumerate(slots))
+                self.dead_modules.note(lacking, now)
+        for place, slot in enumerate(slots):
+            if handed.why_lost or place in lacking:
+                self._free(place, slot)
 
     def _why_masked(self, place: int, slot: int, joined: Joined) -> str:
         if slot == MASKED:
             return troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT
         return troubles.OUT_OF_STEP if place in self._lockstep.masked else ""
-
-    def _free_all_but(self, frame: Frame, slots: tuple[int, ...]) -> None:
-        for place, arrival in frame.arrivals.items():
-            if not slots or slots[place] == MASKED:
-                self._free(place, arrival.slot)
 
     def _lost(self, position: Position, time_s: float, reason: str) -> RingFrame:
         return replace(self._frame(position, time_s), why_lost=reason, warnings=(troubles.DROPPED + reason,))

@@ -81,6 +81,23 @@ class FrameBuffer:
             )
         )
 
+    @property
+    def newest_number(self) -> int:
+        """The highest of the frames that wait, or -1."""
+        return max((number for _, number in self._waiting), default=-1)
+
+    def ports_at(self, joined: Joined) -> list[int]:
+        """The ports of this frame, if none has sent anything since, and all others have been given up. Else none."""
+        if self._waiting or joined.position != self._joiner.front or joined.refused:
+            return []
+        own, ports = {located.stretch for located in joined.parts}, []
+        for port, stretch in enumerate(self._joiner.ports.stretches):
+            if stretch in own and stretch.position == joined.position and not stretch.ended:
+                ports.append(port)
+            elif not self._waits[port].lagging:
+                return []
+        return ports if len(ports) == len(own) else []
+
     def end(self, port: int) -> None:
         self._joiner.end(port)
 

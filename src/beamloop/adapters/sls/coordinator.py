@@ -15,10 +15,10 @@ import numpy as np
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
 from beamloop.adapters.sls.admission import Admission
 from beamloop.adapters.sls.buffer import FrameBuffer
-from beamloop.adapters.sls.handover import FrameBatch, Handed, RingFrame, TakeFrames, Trouble
-from beamloop.adapters.sls.reports import REPORT, Event, reported_part
+from beamloop.adapters.sls.handover import FrameBatch, Handed, RingFrame, TakeFrames
+from beamloop.adapters.sls.joining import Joining
+from beamloop.adapters.sls.reports import REPORT
 from beamloop.adapters.sls.ring import Ring
-from beamloop.errors import InputError
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -44,10 +44,10 @@ class Coordinator:
         self._host, self._ring, self._readers = host, ring, readers
         self.acquisitions = Acquisitions(host.random, earlier, ring.layout, self._free)
         self._noted = self.acquisitions.latest
-        self._buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
+        buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
+        self._joining = Joining(ring, buffer, self.acquisitions)
         self._admission = Admission(ring)
         self._numbers = [0] * len(readers)  # The latest of each port.
-        self._trouble: list[Handed] = []
         self._requests: dict[int, _Request] = {}  # By lane.
         self._lent = defaultdict[int, dict[int, list[tuple[int, ...]]]](
             dict
@@ -87,7 +87,7 @@ class Coordinator:
             newest = sorted(self._numbers)[len(self._numbers) // 2]
             self._admission.decide(newest, sum(map(self._n_frames_in, self._lent)), now)
             await self._deal(now)
-            is_drained = self._buffer.is_empty and (self._hung_up or 2 * n_clear >= len(self._readers))
+            is_drained = self._joining.is_empty and (self._hung_up or 2 * n_clear >= len(self._readers))
             for lane in self._waiting_lanes():
                 made_at = self._requests[lane].made_at
                 if now >= made_at + _ANSWER_WITHIN_S and (is_drained or self._dealt_at >= made_at):
@@ -95,39 +95,27 @@ class Coordinator:
             await asyncio.sleep(now + _TICK_S - self._host.now())
 
     def _read_reports(self) -> None:
-        shape = self._ring.layout.columns, self._ring.layout.rows
         for port, read in enumerate(self._readers):
-            for fields in np.frombuffer(read(), REPORT).tolist():
-                if fields[0] == Event.END:
-                    self._buffer.end(port)
-                elif fields[0] == Event.TROUBLE:
-                    self._trouble = [Trouble(self._ring.troubles[port].decode(errors="replace"))]
-                else:
-                    part, arrival = reported_part(fields, shape)
-                    self._numbers[port] = part.frame_number
-                    try:
-                        self._buffer.add(port, part, arrival)
-                    except InputError as error:
-                        self._trouble = [Trouble(str(error))]
+            if reports := read():
+                self._joining.add(port, reports)
+                self._numbers[port] = int(np.frombuffer(reports, REPORT)["number"][-1]) or self._numbers[port]
 
     async def _deal(self, now: float) -> None:
         """Each lane that waits gets a batch while there are frames, the least busy first."""
+        most, unix_lead_s = (
+            math.inf if self._hung_up else _BATCH_FRAMES,
+            self._host.unix_time() - self._host.now(),
+        )
         for lane in sorted(self._waiting_lanes(), key=self._n_frames_in):
-            messages, self._trouble = self._trouble, []
-            frames = self._buffer.take(
-                now, math.inf if self._hung_up else _BATCH_FRAMES, wait=not self._hung_up
-            )
-            for frame, joined in frames:
-                messages += self.acquisitions.messages(
-                    frame, joined, self._host.unix_time() - self._host.now()
-                )
-            messages += self.acquisitions.end() if self._buffer.has_ended else ()
+            messages, has_more = self._joining.take(now, most, unix_lead_s, wait=not self._hung_up)
             await self._note_acquisition()
             if messages:
                 self._dealt_at = now
                 self._give(lane, messages)
-            if len(frames) < _BATCH_FRAMES:
+            if not has_more:
                 return
+        if now > self._dealt_at + _CLEAR_WITHIN_S:  # The buffer bounds what waits while no lane asks.
+            self._joining.apply_rules()
 
     def _give(self, lane: int, messages: list[Handed]) -> None:
         ticket = next(self._tickets)

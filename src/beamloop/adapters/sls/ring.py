@@ -96,7 +96,7 @@ class Ring:
     def frame(self, slots: Sequence[int]) -> Array:
         """The frame whose parts lie in these slots, by place. It is a copy unless they all lie in one."""
         if lie_together(slots):
-            return self.cells[slots[0]].reshape(self.layout.frame_shape)
+            return np.reshape(self.cells[slots[0]], self.layout.frame_shape)
         parts = np.empty(self.cells.shape[1:], np.uint16)
         for place, slot in enumerate(slots):
             parts[place] = self.cells[slot, place] if slot >= 0 else MISSING
