@@ -9,10 +9,10 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from beamloop.adapters.gateway.messages import End, Image, Start
 from beamloop.adapters.source.frames import Runs
@@ -30,16 +30,18 @@ from beamloop.errors import BeamloopError, InputError, Refused
 from beamloop.model.records import NO_TAG
 from beamloop.science.geometry import tiled_geometry
 from tests.adapters import facility
-from tests.adapters.test_dectris import Beamline
 
 PAGE = Path(__file__).parents[2] / "docs/how-to/any-source.md"
+INSTRUMENT = InstrumentConfig("gateway:1", "gateway:2", {"jet_um": KnobConfig((-9, 9))})
 PIXELS = np.zeros((2, 2), np.uint16)
 
 
 def messages_of(*items, stream_delay_s=0.1):
-    cluster = replace(
-        Beamline(stream_delay_s=stream_delay_s).cluster, tags=TagsConfig(("off", "on"), "sender")
+    detector, tags = (
+        DetectorConfig("", 100, stream_delay_s=stream_delay_s),
+        TagsConfig(("off", "on"), "sender"),
     )
+    cluster = SimpleNamespace(detector=detector, tags=tags)
     runs = Runs(cluster, "source")
     return [message for item in items for message in runs.messages(item, 0.0)]
 
@@ -99,7 +101,7 @@ def test_a_source_must_say_how_late_it_can_be():
 
 
 def test_plain_knobs_show_a_move_a_turn_by_hand_and_a_failure():
-    config, position, arrived = Beamline().cluster.instrument, [0.0], threading.Event()
+    config, position, arrived = INSTRUMENT, [0.0], threading.Event()
     knobs = PlainKnobs(config, {"jet_um": (lambda: position[-1], lambda _: arrived.wait(), arrived.set)})
     at_rest = knobs.read()
     position.append(0.0005)
@@ -150,7 +152,9 @@ def test_the_source_and_knobs_of_the_manual_give_a_right_verdict(tmp_path):
             client.steer(**targets)
 
     def experiment():
-        before = until(lambda result: result.edge.coverage.included > 10 * facility.RATE_HZ)
+        before = until(
+            lambda result: result.edge.coverage.included > 10 * facility.RATE_HZ and not result.edge.stale
+        )
         assert before.setting == {"jet_um": 0, "dilution": 1}
         steer(jet_um=10)
         after = until(
