@@ -3,6 +3,7 @@
 Every process notes when each block passes a point, by the clock that all processes of a machine share.
 """
 
+import asyncio
 import os
 import time
 from enum import IntEnum
@@ -11,7 +12,9 @@ from pathlib import Path
 import numpy as np
 
 from beamloop.model.records import Kind
+from beamloop.storage.capacity import Limit
 from beamloop.storage.log import Log
+from beamloop.storage.second_copies import SecondCopies
 from beamloop.storage.writer import Writer
 
 
@@ -27,6 +30,7 @@ class Point(IntEnum):
 
 # What a block waits for before each point, and then before its lane hears.
 WAITS = "a thread", "reducing", "the node", "one disk", "the second", "the answer"
+LIMIT_NOTE = -1  # In place of a frame number. A node's `Limit` then stands in place of the point.
 
 
 class Trace:
@@ -70,6 +74,14 @@ class Trace:
             await append(log, batches)
             note(Point.SYNCED, [batch.records() for batch in batches])
 
+        async def noting_limits(copies):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(run(copies))
+                while True:
+                    await asyncio.sleep(0.05)
+                    self._file.write(np.array([LIMIT_NOTE, copies.capacity.limit.value, time.monotonic()]))
+
+        run, SecondCopies.run = SecondCopies.run, noting_limits
         append, Log.append = Log.append, noted_append
         Writer.save, Writer.keep = noting_start(Writer.save), noting_start(Writer.keep)
 
@@ -85,9 +97,12 @@ def waits_line(folder, first_frames, offered_at, saved_at):
             times[place, point] = np.fmin(times[place, point], at)
     waits_ms = 1000 * np.diff(np.column_stack([offered_at, times, saved_at]))
     median, slow = np.nanpercentile(waits_ms, [50, 99], axis=0)
-    return "a block waits, p50/p99 ms, for " + ", ".join(
-        f"{name} {median[place]:.0f}/{slow[place]:.0f}" for place, name in enumerate(WAITS)
-    )
+    waits = (f"{name} {median[place]:.0f}/{slow[place]:.0f}" for place, name in enumerate(WAITS))
+    limits = notes[
+        (notes[:, 0] == LIMIT_NOTE) & (saved_at.min() < notes[:, 2]) & (notes[:, 2] < saved_at.max()), 1
+    ]
+    shares = (f"{limit.name.lower()} {np.mean(limits == limit.value):.0%}" for limit in Limit)
+    return f"a block waits, p50/p99 ms, for {', '.join(waits)}; the nodes' limit was {', '.join(shares)}"
 
 
 def process_times_s(pid):

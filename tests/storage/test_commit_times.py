@@ -7,10 +7,10 @@ from beamloop.storage.commit_times import CommitTimes
 
 def after_slow_commits(times, probe_s, now):
     for _ in range(3):
-        times.committed(0.3, now)
+        times.committed(0.3, 0.3, now)
     assert times.begin_probe(now)
-    times.end_probe(now + probe_s)
-    times.committed(0.3, now + probe_s)
+    times.end_probe(probe_s, now + probe_s)
+    times.committed(0.3, 0.3, now + probe_s)
     return times.sync_alone_s(now + probe_s), times.saturated_lately(now + probe_s)
 
 
@@ -20,10 +20,10 @@ def test_a_disk_that_was_saturated_and_then_turns_slow_to_sync_is_told_apart_eac
     assert after_slow_commits(times, 0.3, now=0.6) == (pytest.approx(0.3), False)
     assert not times.begin_probe(10)
     for _ in range(8):
-        times.committed(0.002, 11)
+        times.committed(0.002, 0.002, 11)
     assert times.sync_alone_s(11) < 0.01
 
 
 def test_quick_commits_cost_no_probe():
-    (times := CommitTimes()).committed(0.02, 0)
+    (times := CommitTimes()).committed(0.02, 0.02, 0)
     assert not times.begin_probe(0)

@@ -15,7 +15,7 @@ def count_on(site, name):
 
 
 @pytest.mark.parametrize("short_of", ["processor", "disk"])
-def test_the_archive_readers_and_the_scrub_slow_down_and_then_catch_up(monkeypatch, short_of):
+def test_readers_and_the_scrub_slow_down_but_the_archive_keeps_up(monkeypatch, short_of):
     site, choose_in, scrubbed = Site(edges=2, archives=2, hit_bytes=16_000), Log.choose_in, []
 
     async def count(log, segment, wanted, *, pixels, max_bytes):
@@ -42,7 +42,7 @@ def test_the_archive_readers_and_the_scrub_slow_down_and_then_catch_up(monkeypat
         before = count_on(site, "edge0"), count_on(site, "archive0")
         await site.beam(8)
         saved, archived = count_on(site, "edge0") - before[0], count_on(site, "archive0") - before[1]
-        assert 0 < archived < saved / 5
+        assert archived > 0.9 * saved > 0
         assert scrubbed.count("edge0") <= 2
         assert 0.1 < await fetch_s() < 0.3
         set_short(False)

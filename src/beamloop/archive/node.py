@@ -51,9 +51,6 @@ from beamloop.storage.upkeep.census import Census
 ASK_TIMEOUT_S = 2.0
 BUSY_PROBE_S = 0.01
 IDLE_PROBE_S = 0.25
-# After each fetch from an edge node whose frames come first: at least so long, and so many times what the fetch took.
-BUSY_EDGE_REST_S, BUSY_EDGE_REST_FACTOR = 0.5, 8
-LONGEST_REST_S = 5.0
 STUCK_AFTER_S = 1.0  # Without any pixels arriving. The paths are then probed with large packets.
 RESTORE_BYTES = 1 << 20
 RESTORE_WITHOUT_ALL_S = 10.0
@@ -298,8 +295,6 @@ class Archive:
                 wanted = self._wanted_from(source)
                 sizes = [(batch, size_bytes) for batch, size_bytes in answer.sizes if batch in wanted]
                 planned = list(fetches_for(sizes, self._window.size_bytes))
-                if busy := bool(source.holdings and source.holdings.busy):
-                    del planned[1:]
                 unsent = BatchSet.of(batch for batches, _ in planned for batch in batches)
                 self._claimed.update(unsent)
                 try:
@@ -312,11 +307,6 @@ class Archive:
                         unsent -= BatchSet.of(batches)
                 finally:
                     self._claimed -= unsent
-                if busy and planned:
-                    began = self._host.now()
-                    await asyncio.wait([fetch])
-                    rest_s = BUSY_EDGE_REST_FACTOR * (self._host.now() - began)
-                    await asyncio.sleep(min(max(BUSY_EDGE_REST_S, rest_s), LONGEST_REST_S))
                 await asyncio.sleep(0)
 
     def _release(self, batches: list[BatchId], crossing: ExitStack, _: object) -> None:

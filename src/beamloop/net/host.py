@@ -165,6 +165,9 @@ class Host(Protocol):
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """Run blocking work on another thread."""
 
+    async def time_device(self, function: Callable[..., object], *arguments: Any) -> float:
+        """Offload calls to the disk, and return how long they waited for the device, as opposed to a processor."""
+
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         """Like `offload`, for work that keeps a core busy. If it hangs, the caller can give up on it."""
 

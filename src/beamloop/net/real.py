@@ -23,6 +23,7 @@ from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
+from beamloop.net.scheduling import thread_times_s, time_asleep
 from beamloop.net.transport.bulk import open_bulk
 from beamloop.net.transport.channel import Channel, TlsChannel
 from beamloop.net.transport.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
@@ -75,11 +76,7 @@ class RealHost:
         return tuple(sorted(os.sched_getaffinity(0)))
 
     def processor_times_s(self) -> tuple[float, float]:
-        try:
-            ran_ns, waited_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
-        except OSError:  # Some sandboxes lack it.
-            return 0.0, 0.0
-        return int(ran_ns) / 1e9, int(waited_ns) / 1e9
+        return thread_times_s()
 
     def now(self) -> float:
         return time.monotonic()
@@ -89,6 +86,9 @@ class RealHost:
 
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+
+    async def time_device(self, function: Callable[..., object], *arguments: Any) -> float:
+        return await self.offload(time_asleep, function, *arguments)
 
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.wrap_future(compute(function, *arguments))

@@ -14,6 +14,7 @@ QUICK_S = 0.025  # A commit within this needs no explanation.
 EXPLAINED_FACTOR = 2.0  # Nor does one within this many times the sync alone.
 SATURATED_FACTOR = 4.0  # Commits of this many times the sync alone are mostly writing.
 LATELY_S = 1.0
+LATE_S = 0.1  # A saturated disk is behind once a batch has waited so long for it.
 BETWEEN_PROBES_S, BETWEEN_PROBES_FACTOR = 0.5, 5  # At least so long, and so many times the last probe.
 STEP_S, STEP_SYNCS = 0.04, 8  # A step takes so long, and at least so many times the sync alone.
 LEAST_STEP_BYTES, MOST_STEP_BYTES = 16 << 10, 1 << 20  # A disk that manages more in a step needs none.
@@ -21,7 +22,7 @@ LATE_STEPS = 4  # A write is overdue after the time of so many steps.
 
 
 class CommitTimes:
-    """Hears how long each commit and each probe takes."""
+    """Hears how long the device itself takes for each commit and each probe."""
 
     def __init__(self) -> None:
         self.mean_s = 0.0
@@ -29,7 +30,7 @@ class CommitTimes:
         self._written_bytes = self._writing_s = 0.0  # Of the latest few writes of pixels.
         self._least_sync_s = math.inf  # Of any write. Each probe lets it double.
         self._probe_began: float | None = None
-        self._next_probe_at = self._saturated_at = -math.inf
+        self._next_probe_at = self._saturated_at = self._late_at = -math.inf
 
     @property
     def saturated(self) -> bool:
@@ -41,11 +42,18 @@ class CommitTimes:
         slow_sync = SATURATED_FACTOR * self.sync_alone_s(now) > max(self._recent_s, QUICK_S)
         return now < self._saturated_at + LATELY_S and not slow_sync
 
+    def behind(self, now: float) -> bool:
+        """Whether batches have lately queued because there was more to write than the disk could."""
+        return now < self._late_at + LATELY_S and self.saturated_lately(now)
+
     def sync_alone_s(self, now: float) -> float:
         """What a commit takes however small it is. A probe counts while it runs, since lanes are waiting to hear."""
         return self._sync_s if self._probe_began is None else max(self._sync_s, now - self._probe_began)
 
-    def committed(self, took_s: float, now: float) -> None:
+    def committed(self, took_s: float, waited_s: float, now: float) -> None:
+        """`waited_s` is the age of the oldest batch that is not settled."""
+        if waited_s > LATE_S:
+            self._late_at = now
         self.mean_s += 0.1 * (took_s - self.mean_s)
         self._recent_s += 0.5 * (took_s - self._recent_s)
         self._sync_s = min(self._sync_s, EXPLAINED_FACTOR * self._recent_s)
@@ -65,7 +73,7 @@ class CommitTimes:
 
     def next_step_bytes(self, size_bytes: int, took_s: float, now: float) -> float:
         """After a step. One that was overdue is doubled, since it may be the sync that has become slow."""
-        self._saturated_at = now
+        self._saturated_at = self._late_at = now
         return size_bytes * (2 if took_s < self._step_s / 2 or self.overdue(took_s) else 1)
 
     def overdue(self, took_s: float) -> bool:
@@ -93,9 +101,9 @@ class CommitTimes:
         self._probe_began = now
         return True
 
-    def end_probe(self, now: float) -> None:
+    def end_probe(self, took_s: float, now: float) -> None:
         if self._probe_began is not None:
-            self._sync_s, self._probe_began = now - self._probe_began, None
+            self._sync_s, self._probe_began = took_s, None
             self._next_probe_at = now + max(BETWEEN_PROBES_S, BETWEEN_PROBES_FACTOR * self._sync_s)
             self._least_sync_s = min(2 * self._least_sync_s, self._sync_s)
             if self.saturated:

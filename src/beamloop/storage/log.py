@@ -16,8 +16,8 @@ import logging
 import math
 from bisect import bisect
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple, NoReturn, TypeVar
@@ -31,7 +31,7 @@ from beamloop.net.wire import as_bytes, split
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.commit_times import CommitTimes
+from beamloop.storage.commit_times import LATE_S, CommitTimes
 from beamloop.storage.segment import ENTRY, Remains, Segment
 from beamloop.storage.segments.catalog import Part
 from beamloop.storage.segments.recent import RecentBatches
@@ -219,11 +219,8 @@ class Log:
 
     async def on_disk(self, function: Callable[..., T], *arguments: Any) -> T:
         """Offload work that a sound disk does in a moment. The disk counts as `hung` while it takes far longer."""
-        self._disk_calls[call := object()] = self.host.now()
-        try:
+        with self._calling_disk():
             return await self.host.offload(function, *arguments)
-        finally:
-            del self._disk_calls[call]
 
     async def read(
         self, wanted: BatchSet, *, pixels: bool, max_bytes: int, oldest_first: bool = False
@@ -334,6 +331,19 @@ class Log:
     def new_name(self, place: int) -> str:
         return files.segment_name(place, self.host.random.getrandbits(64))
 
+    @contextmanager
+    def _calling_disk(self) -> Iterator[None]:
+        self._disk_calls[call := object()] = self.host.now()
+        try:
+            yield
+        finally:
+            del self._disk_calls[call]
+
+    async def _time_on_disk(self, function: Callable[..., None], *arguments: Any) -> float:
+        """The device's own time. A busy processor delays a commit as much, and must not pass for a slow disk."""
+        with self._calling_disk():
+            return await self.host.time_device(function, *arguments)
+
     def _holds(self, batch: Batch) -> bool:
         return batch.header.id in (self.whole if batch.header.whole else self.batches)
 
@@ -384,9 +394,10 @@ class Log:
             self._urgent_written.clear()
             await self._urgent_written.wait()
         if self.times.begin_probe(self.host.now()):
+            took_s = 0.0
             with suppress(OSError):  # The next commit meets the same fault.
-                await self.on_disk(self._probe)
-            self.times.end_probe(self.host.now())
+                took_s = await self._time_on_disk(self._probe)
+            self.times.end_probe(took_s, self.host.now())
 
     def _probe(self) -> None:
         self.host.disk.append(PROBE_NAME, bytes(1))
@@ -402,9 +413,9 @@ class Log:
 
     async def _commit(self, committer: int, segment: Segment, batches: list[Batch]) -> str:
         """Returns why they are not durable, or nothing."""
-        began, stored_bytes = self.host.now(), segment.stored_bytes
+        stored_bytes = segment.stored_bytes
         try:
-            await self._write_in_steps(segment, batches, urgent=not committer)
+            took_s = await self._write_in_steps(segment, batches, urgent=not committer)
         except OSError as error:
             self.note_error("write", error)
             log.warning("%s: %s", self.host.name, self.disk_error)
@@ -412,10 +423,11 @@ class Log:
             return self.disk_error
         if not self.volumes.is_open(segment):
             return "The disk failed a read of the file that was being written."
-        if (
-            committer or not self._unsettled_bytes[False]
-        ):  # Or small commits would hide that the disk is saturated.
-            self.times.committed(self.host.now() - began, self.host.now())
+        # Small commits among large ones would hide that the disk is saturated.
+        if committer or not self._unsettled_bytes[False]:
+            self.times.committed(took_s, self.waited_s, self.host.now())
+        if self.times.behind(self.host.now()) or took_s > LATE_S:
+            self.precedence.note_shortage()
         self.segments.grow(segment, [batch.header for batch in batches])
         self.space.free_bytes -= segment.stored_bytes - stored_bytes
         if segment.size_bytes >= self.space.segment_bytes:
@@ -426,19 +438,20 @@ class Log:
             listener(tables)
         return ""
 
-    async def _write_in_steps(self, segment: Segment, batches: list[Batch], *, urgent: bool) -> None:
-        """To a restart, the end of a step looks like a write that a power loss cut short."""
+    async def _write_in_steps(self, segment: Segment, batches: list[Batch], *, urgent: bool) -> float:
+        """Returns the device's time. To a restart, the end of a step looks like a write that a power loss cut short."""
         parts = [as_bytes(part) for batch in batches for part in batch.stored]
-        left_bytes = sum(map(len, parts))
+        left_bytes, total_s = sum(map(len, parts)), 0.0
         step_bytes, rest = math.inf if urgent else self.times.first_step_bytes(self.host.now()), parts
         while left_bytes and self.volumes.is_open(segment):
             size_bytes = left_bytes if left_bytes < 2 * step_bytes else int(step_bytes)
-            (step, rest), began = split(rest, size_bytes), self.host.now()
-            await self.on_disk(self._write, segment, step, [] if rest else parts)
-            left_bytes, now = left_bytes - size_bytes, self.host.now()
-            self.times.wrote(size_bytes, now - began, urgent=urgent)
+            step, rest = split(rest, size_bytes)
+            took_s = await self._time_on_disk(self._write, segment, step, [] if rest else parts)
+            left_bytes, total_s = left_bytes - size_bytes, total_s + took_s
+            self.times.wrote(size_bytes, took_s, urgent=urgent)
             if rest:
-                step_bytes = self.times.next_step_bytes(size_bytes, now - began, now)
+                step_bytes = self.times.next_step_bytes(size_bytes, took_s, self.host.now())
+        return total_s
 
     def _write(self, segment: Segment, step: list[memoryview], completed: list[memoryview]) -> None:
         """`completed` is the whole commit, with its last step."""

@@ -227,13 +227,14 @@ class Holdings(Message, frozen=True, omit_defaults=True):
     archived: BatchSet
     accepting: bool  # Whether it can store more pixels.
     pulling: bool = False  # It is an archive node that reaches the edge.
-    busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.
+    busy: bool = False  # Fresh frames need its processor or its disk, so other work should ask for little.
     sync_s: float = 0.0  # What a commit takes however small it is, if that is long enough to matter.
     members: MemberList | None = None
     clock_s: float = 0.0  # The node's own.
     device: str = ""  # Names its file system among those of its machine.
     unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.
     copied_per_s: float = 0.0  # The bytes of its second copies that partners have lately confirmed.
+    taken_per_s: float = 0.0  # The bytes of other nodes' copies that have lately reached it.
     # The digest of its `EarlierStock`. Unset until it has one, and from an older release.
     earlier: str | msgspec.UnsetType = msgspec.UNSET
     failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.

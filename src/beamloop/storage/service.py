@@ -44,6 +44,7 @@ from beamloop.storage.protocol import (
     Pulse,
     SaveBatch,
 )
+from beamloop.storage.rate_meter import RateMeter
 from beamloop.storage.segments.frame_index import FrameIndex
 from beamloop.storage.segments.volumes import LOADED_VOLUMES
 from beamloop.storage.streams import stream_kind
@@ -93,6 +94,7 @@ class Storage:
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._slow_pull_at = self._unproven_at = self._readers_rest_until = -math.inf
         self._lost_pixels = LostPixels(host)
+        self._taken = RateMeter()
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
@@ -199,6 +201,7 @@ class Storage:
 
     async def _copy(self, request: CopyBatches, payload: memoryview) -> Answer:
         self._require_own_name(request.to)
+        self._taken.note(self._host.now(), len(payload))
         await self.log.append(request.batches(payload))
         return Copied(self.settings_generation())
 
@@ -238,12 +241,12 @@ class Storage:
         return min(rest_s, LONGEST_REST_S)
 
     async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
-        """While second copies wait for the network, one pull in `PULL_WAITS_S` gets one batch, and the others none.
+        """While it would take from fresh frames, one pull in `PULL_WAITS_S` gets one batch, and the others none.
 
-        The archive hears of a full network only after it has asked for much. It asks again, slowly, for the rest.
+        The archive asks again for the rest.
         """
         until, max_bytes = self._host.now() + PULL_WAITS_S, MAX_FETCH_BYTES
-        while self.writer.needs_the_network and self.log.precedence.archive_can_wait:
+        while self._takes_from_frames(request.batches) and self.log.precedence.archive_can_wait:
             if (now := self._host.now()) >= until:
                 if now < self._slow_pull_at + PULL_WAITS_S:
                     return Pulled()
@@ -252,6 +255,11 @@ class Storage:
             await asyncio.sleep(ASK_EVERY_S)
         batches = await self.log.read_for_archive(request.batches, max_bytes)
         return Pulled(), [part for batch in batches for part in batch.parts()]
+
+    def _takes_from_frames(self, pulled: list[BatchId]) -> bool:
+        """A pull needs the network, and the disk only for batches that have left memory."""
+        needs_the_disk = not all(batch in self.log.recent for batch in pulled)
+        return self.writer.needs_the_network or (needs_the_disk and self.log.times.behind(self._host.now()))
 
     async def _range(self, request: AskRange, payload: memoryview) -> Answer:
         found = await self._frame_index.answer(request, payload)
@@ -290,13 +298,14 @@ class Storage:
             self._upkeep.archived if request.archived is None else BatchSet(),
             not self.log.trouble,
             self.pulling,
-            self.log.precedence.archive_should_wait,
+            self.log.precedence.short and self.log.precedence.archive_can_wait,
             self.log.times.sync_alone_s(self._host.now()),
             members=self._members.known,
             clock_s=self._host.now(),
             device=self.log.space.device,
             unreached=self.unreached,
             copied_per_s=self.writer.copied.per_s(self._host.now()),
+            taken_per_s=self._taken.per_s(self._host.now()),
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
             failed=self.log.failed,
             takes_rows=self.log.takes_rows,

@@ -73,6 +73,11 @@ class VirtualHost:
             self._check_alive()
             self.disk.finish_syncs(deferred)
 
+    async def time_device(self, function: Callable[..., object], *arguments: Any) -> float:
+        began = self.now()
+        await self.offload(function, *arguments)
+        return self.now() - began
+
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         return await self.offload(function, *arguments)
 

@@ -22,6 +22,9 @@ class RecentBatches:
         self._size_bytes = 0
         self._asked_at = -math.inf
 
+    def __contains__(self, batch: BatchId) -> bool:
+        return batch in self._batches
+
     def add(self, batches: Iterable[Batch], now: float) -> None:
         for batch in batches if now < self._asked_at + KEPT_S else ():
             if batch.header.whole and batch.header.id not in self._batches:

@@ -1,7 +1,7 @@
 """Whether a node is short of processor or disk, so that work which can wait should give way to fresh frames. No I/O.
 
-Such work is slowed, never stopped. Repair of a last copy does not give way at all. The archive gives way only to a
-shortage that lasts: what it puts off must be read from the disk later, and a rate is held only if it keeps up.
+Such work is slowed, never stopped: the scrub, exports and other readers of old batches. Repair of a last copy does not
+give way, and nor does the archive's pull of new batches, since a rate is held only if the archive keeps up.
 """
 
 import math
@@ -10,7 +10,6 @@ from beamloop.net.host import Host
 from beamloop.storage.space import Space
 
 SHORTAGE_LASTS_S = 2.0
-LASTING_S, BREAK_S = 1.5, 1.0  # A shortage lasts once its signs have come for so long, with no such break.
 # A save takes about 20 ms. One that is this slow, and far slower than they have been, has queued somewhere.
 SLOW_SAVE_S, SLOW_SAVE_FACTOR = 0.12, 4
 SLOW_SAVES = 8  # In a row. A partner that falls silent makes a few slow, and is then passed over.
@@ -18,11 +17,11 @@ _FORGET_QUICKEST_S = 600.0
 
 
 class Precedence:
-    """Hears how saving goes, and tells the scrub, the archive and those who read old batches."""
+    """Hears how saving goes, and tells the scrub and those who read old batches."""
 
     def __init__(self, host: Host, space: Space) -> None:
         self._host, self._space = host, space
-        self._first_sign_at = self._last_sign_at = -math.inf
+        self._last_sign_at = -math.inf
         self._slow_saves = 0
         self._quickest = float("inf"), 0.0  # A save's time, and when.
 
@@ -35,15 +34,8 @@ class Precedence:
         """Not once half of the disk cannot be trimmed: a full disk would cost every frame."""
         return bool(self._space.pinned_share < 0.5)
 
-    @property
-    def archive_should_wait(self) -> bool:
-        lasting = self._last_sign_at >= self._first_sign_at + LASTING_S
-        return lasting and self._host.now() < self._last_sign_at + BREAK_S and self.archive_can_wait
-
     def note_shortage(self) -> None:
-        if (now := self._host.now()) > self._last_sign_at + BREAK_S:
-            self._first_sign_at = now
-        self._last_sign_at = now
+        self._last_sign_at = self._host.now()
 
     def note_save(self, took_s: float) -> None:
         now = self._host.now()
