@@ -49,6 +49,7 @@ class Peer:
         self.gone = False  # Known not to be serving its log, which silence does not prove.
         self.excused_until = -math.inf  # The operator has said that it may be away until then.
         self.shunned_until = 0.0
+        self.back_at = -math.inf  # When it last answered after an absence.
         self.stopped_at = -math.inf  # When it was last found to take no copies.
         self.copied_at = 0.0  # When it last confirmed a second copy.
         self.settings_generation = 0  # As it said with the last copy that it took.
@@ -158,11 +159,12 @@ class Peers:
             alarms += one_disk_alarms(self.tier, devices | {self._node.name: self._space.device})
         return alarms
 
-    def partners(self) -> list[str]:
+    def partners(self, *, network_is_full: bool = False) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges.
 
         One that is merely slow gives way only to another that is as far away. Those in this rack or machine are
         left out while another accepts copies, however long it stalls: only a poll that fails shows that it is away.
+        One that has just come back is given time to start, unless the network is full and its link is needed.
         """
         now, peers = self._host.now(), self.keepers()
         doubtful = {machine_of(peer.node) for peer in peers if peer.stopped}  # Each may have died whole.
@@ -174,7 +176,7 @@ class Peers:
                 not peer.stopped,
                 self.separation(peer),
                 not doubtful or machine_of(peer.node) not in doubtful,
-                now >= peer.shunned_until,
+                now >= peer.shunned_until and (network_is_full or now >= peer.back_at + SHUN_S),
             )
 
         return [peer.node.name for peer in sorted(peers, key=merit, reverse=True)]
@@ -283,6 +285,6 @@ class Peers:
         if peer.node.role == "edge":
             self._members.learn(holdings.members)
         if peer.holdings and not peer.reachable:
-            self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
+            peer.back_at, peer.shunned_until = self._host.now(), 0.0
         peer.holdings, peer.asked_at, peer.wrong_address = holdings, asked_at, ""
         peer.reachable, peer.gone = True, False

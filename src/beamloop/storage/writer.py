@@ -4,7 +4,8 @@ Nothing is confirmed on one copy. A batch that fails may still lie on one or mor
 harm.
 
 A late copy goes to another node as well only if the partner is to blame. One that is still on its way shows that the
-network is full, and more copies would only make that last.
+network is full, and more copies would only make that last. So would another partner, whose link would then carry two
+nodes' copies.
 """
 
 import asyncio
@@ -44,9 +45,7 @@ ASK_EVERY_S = 0.04  # While a copy is late.
 PULSE_WITHIN_S, NARROW_PULSE_WITHIN_S = 0.08, 0.7
 LATE_LASTS_S, NARROW_LASTS_S = 0.2, 1.0
 NARROW_SHUN_S = 10.0
-WIDER_FACTOR = (
-    3  # A node that shares its partner, or its link with the archive, already copies at half the rate.
-)
+WIDER_FACTOR = 3  # A link that the archive shares already carries second copies at half the rate.
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
@@ -74,7 +73,7 @@ class Writer:
         )  # Synced here alone by `keep`. Whoever asked for that makes the second copy.
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
-        self._as_wide_at = -math.inf  # When the way to its partner was last no worse than another.
+        self._as_wide_at = -math.inf  # When its partner's link was last no worse than another.
         self._queued_at = -math.inf  # When a partner's disk was last found to have a long queue.
         self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
@@ -114,7 +113,7 @@ class Writer:
     def disks_behind(self) -> bool:
         """Whether this node's disk or its partner's has lately had more to write than it could."""
         now = self._host.now()
-        return self._log.times.saturated_lately(now) or now < self._queued_at + LATELY_S
+        return self._log.times.behind(now) or now < self._queued_at + LATELY_S
 
     @property
     def late(self) -> bool:
@@ -221,7 +220,7 @@ class Writer:
                 self.under_way.discard(batch.header.id)
 
     def _next_partner(self, copies: Collection[Peer], *, needs_room: bool = False) -> Peer | None:
-        peers = (self._peers.by_name[name] for name in self._peers.partners())
+        peers = (self._peers.by_name[name] for name in self._peers.partners(network_is_full=self.narrow))
         untried = (peer for peer in peers if peer not in copies and (peer.accepting or not needs_room))
         return next(untried, None) if len(copies) < MAX_PARTNERS_TRIED else None
 
@@ -285,10 +284,11 @@ class Writer:
         return delay
 
     def _note_crossing(self, partner: Peer) -> None:
-        """Later batches go another way only if it stays much wider. Two nodes that share a partner halve its link."""
+        """Later batches go another way only while the partner takes far less, from all nodes together, than others do."""
         now, other = self._host.now(), self._next_partner([partner])
         others_per_s = other.holdings.copied_per_s if other and other.holdings else 0.0
-        if not self.narrow or others_per_s <= WIDER_FACTOR * self.copied.per_s(now):
+        taken_per_s = max(self.copied.per_s(now), partner.holdings.taken_per_s if partner.holdings else 0.0)
+        if not self.narrow or others_per_s <= WIDER_FACTOR * taken_per_s:
             self._as_wide_at = now
         elif now > self._as_wide_at + PACE_OVER_S / 2:
             self._peers.shun(partner.node.name, NARROW_SHUN_S)

@@ -6,6 +6,9 @@ for good, or whether it knows. A copy in the same rack or machine counts only wh
 What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
 comparison. What the archive has lately said it holds twice comes after live frames.
 
+What a node finds with one copy when it starts is mostly what it had kept on a full network. While that is still full,
+those batches take one connection, and so share the link equally with new ones.
+
 While no node has room for pixels, the batches that never have any are still copied: rows, outcomes and the control log.
 
 A pause puts off only the copying. The batches still count as having one copy.
@@ -14,6 +17,7 @@ A pause puts off only the copying. The batches still count as having one copy.
 import asyncio
 import math
 from contextlib import ExitStack
+from functools import partial
 
 from beamloop.errors import BeamloopError
 from beamloop.model.records import Kind
@@ -51,6 +55,7 @@ class Repair:
         self._inherited: BatchSet | None = (
             None  # Of what the others held then, at the first: all not yet seen twice.
         )
+        self._alone_at_start: BatchSet | None = None
         self._under_way = BatchSet()
         self._copied = BatchSet()  # Since the comparison began, so the peers' answers may not show them yet.
         self._failed_at: dict[Peer, float] = {}
@@ -76,8 +81,8 @@ class Repair:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(COPIES_AT_ONCE):
-                tasks.create_task(keep_trying(self._copy_quickly, pause_s=0))
+            for copier in range(COPIES_AT_ONCE):
+                tasks.create_task(keep_trying(partial(self._copy_quickly, copier), pause_s=0))
             tasks.create_task(keep_trying(self._copy_gently, pause_s=0))
             while True:
                 await self._compare()
@@ -93,6 +98,8 @@ class Repair:
                 held - self._census.take(elsewhere).once - self._copied - coming
             ) & self._log.batches
             self.paused = self.alone & self._peers.expected_back()
+            if self._alone_at_start is None:
+                self._alone_at_start = self.alone.copy()
             if self.alone - self.paused:
                 self._compared.set()
                 self._compared.clear()
@@ -108,13 +115,15 @@ class Repair:
             self._inherited = (tier.once & (self._inherited or tier.once)) - tier.twice
         return True
 
-    async def _copy_quickly(self) -> None:
+    async def _copy_quickly(self, copier: int) -> None:
         await self._compared.wait()
         with ExitStack() as stack:
             callers: dict[Peer, Caller] = {}
             while peer := self._taker() or self._taker(of_rows=True):
                 async with self._choosing:
                     wanted = self._urgent() - self._under_way
+                    if copier and self._alone_at_start and (self._writer.narrow or not self.repaired_batches):
+                        wanted -= self._alone_at_start
                     if not peer.accepting:
                         wanted = of_streams(wanted, lambda stream: stream_kind(stream) != Kind.FRAMES)
                     if not wanted:
