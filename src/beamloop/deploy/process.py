@@ -35,6 +35,8 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _ORDERLY_EXIT_S = 3
+# Hits can wait to be indexed, and results cannot. On a full machine, thirty of a worker's threads weigh as one other.
+WORKER_NICENESS = 15
 # While a thread rewrites a segment, the loop waits this long after each system call. Python's own is 5 ms.
 _GIL_TURN_S = 0.001
 
@@ -88,6 +90,8 @@ def tune_for(role: str) -> None:
         sys.setswitchinterval(_GIL_TURN_S)
     if role == "archive":  # An edge node does this once it has its reducer.
         compiled.load()
+    if role == "worker":
+        os.nice(max(WORKER_NICENESS - os.nice(0), 0))
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.
         keep_freed_memory()
         gc.set_threshold(20_000)
