@@ -38,8 +38,12 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 # A knob that a scientist may steer. docs/how-to/steering.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]
+# kind = "detector"       # This kind and "timing" cannot touch the jet, so their verdicts do not wait.
+
+# [instrument.knobs.jet_um]
+# limits = [-200.0, 200.0]
+# kind = "jet"            # Verdicts wait for an upset to pass. `beamloop commission jet_um` measures how long.
 # lag_s = 0               # From the end of a move until the beam sees it. `dilution` and `sample` need this.
-# upset_s = 1.2           # The longest that a move upsets the jet. Without it, the first verdicts wait longer.
 
 [store]
 kind = {store}
