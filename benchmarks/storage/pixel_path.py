@@ -42,7 +42,7 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
 from beamloop.edge.loans import Loan
 from beamloop.edge.settings.setup_transfer import build
-from beamloop.model.records import FRAME_INFO, Kind, RowFlag
+from beamloop.model.records import FRAME_INFO, Kind, Records, RowFlag
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
 from beamloop.net.disk import FolderDisk
@@ -118,23 +118,32 @@ def run_node(cluster_file, name, options):
 
 
 class Beforehand:
-    """Stands in for a reducer. It gives each block of the pool the record that it had, with new frame numbers."""
+    """Stands in for a reducer. It gives each frame of the pool the record that it had, with a new frame number."""
 
     def __init__(self, reducer, frames, info):
-        self._reducer = reducer
-        starts = range(0, POOL_FRAMES, BLOCK_FRAMES)
-        self._made = [
-            reducer.reduce(1, frames[at:][:BLOCK_FRAMES], info[at:][:BLOCK_FRAMES]) for at in starts
-        ]
+        self._reducer, self._made = reducer, reducer.reduce_each(1, frames, info)
 
     def __getattr__(self, name):
         return getattr(self._reducer, name)
 
+    def keeping(self, **_):
+        return self
+
+    def reduce_each(self, run, frames, info):
+        pieces = []
+        for frame, time_s in info[["frame", "time_s"]].tolist():
+            made = self._made[frame % LANE_FRAMES % POOL_FRAMES]
+            rows = made.rows.copy()
+            rows["frame"], rows["time_s"] = frame, time_s
+            pieces.append(Records(made.kind, run, rows, made.details, made.bulk))
+        return pieces
+
     def reduce(self, run, frames, info):
-        made = self._made[info["frame"][0] % LANE_FRAMES % POOL_FRAMES // BLOCK_FRAMES]
-        rows = made.rows.copy()
-        rows["frame"], rows["time_s"] = info["frame"], info["time_s"]
-        return type(made)(made.kind, run, rows, made.details, made.bulk)
+        pieces = self.reduce_each(run, frames, info)
+        rows, details = (
+            np.concatenate([getattr(it, table) for it in pieces]) for table in ("rows", "details")
+        )
+        return Records(Kind.FRAMES, run, rows, details, b"".join(piece.bulk for piece in pieces))
 
 
 def pool_of(options, number):
@@ -153,7 +162,7 @@ async def send(cluster_file, number, options, barrier):
     weights = np.linspace(1.5, 1, options.edges * options.lanes_per_edge)
     blocks_per_s = options.hits_per_s * options.edges * weights[number] / weights.sum()
     blocks_per_s /= is_hit.mean() * BLOCK_FRAMES
-    saved, stand_in = [], np.arange(BLOCK_FRAMES * 4096, dtype="u2").reshape(BLOCK_FRAMES, 64, 64)
+    saved = []
     Trace(cluster_file.parent, BLOCK_FRAMES).follow_reducers(Reducer, Beforehand)
     lane = Lane(
         host_in(cluster, f"lane{number}"),
@@ -179,8 +188,7 @@ async def send(cluster_file, number, options, barrier):
             block = np.array(info[at:][:BLOCK_FRAMES], FRAME_INFO)
             block["frame"] = number * LANE_FRAMES + count * BLOCK_FRAMES + np.arange(BLOCK_FRAMES)
             block["time_s"] = due_s
-            pixels = stand_in if options.beforehand else frames[at:][:BLOCK_FRAMES]
-            lane.offer(1, block, Loan(pixels))
+            lane.offer(1, block, Loan(frames[at:][:BLOCK_FRAMES]))
         await lane.flush()
     return np.array(saved).reshape(-1, 3), count, is_hit, began
 
