@@ -234,7 +234,6 @@ class Holdings(Message, frozen=True, omit_defaults=True):
     device: str = ""  # Names its file system among those of its machine.
     unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.
     copied_per_s: float = 0.0  # The bytes of its second copies that partners have lately confirmed.
-    taken_per_s: float = 0.0  # The bytes of other nodes' copies that have lately reached it.
     # The digest of its `EarlierStock`. Unset until it has one, and from an older release.
     earlier: str | msgspec.UnsetType = msgspec.UNSET
     failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.

@@ -44,7 +44,6 @@ from beamloop.storage.protocol import (
     Pulse,
     SaveBatch,
 )
-from beamloop.storage.rate_meter import RateMeter
 from beamloop.storage.segments.frame_index import FrameIndex
 from beamloop.storage.segments.volumes import LOADED_VOLUMES
 from beamloop.storage.streams import stream_kind
@@ -94,7 +93,6 @@ class Storage:
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._slow_pull_at = self._unproven_at = self._readers_rest_until = -math.inf
         self._lost_pixels = LostPixels(host)
-        self._taken = RateMeter()
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
         self.pulling = False
@@ -201,7 +199,6 @@ class Storage:
 
     async def _copy(self, request: CopyBatches, payload: memoryview) -> Answer:
         self._require_own_name(request.to)
-        self._taken.note(self._host.now(), len(payload))
         await self.log.append(request.batches(payload))
         return Copied(self.settings_generation())
 
@@ -305,7 +302,6 @@ class Storage:
             device=self.log.space.device,
             unreached=self.unreached,
             copied_per_s=self.writer.copied.per_s(self._host.now()),
-            taken_per_s=self._taken.per_s(self._host.now()),
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
             failed=self.log.failed,
             takes_rows=self.log.takes_rows,

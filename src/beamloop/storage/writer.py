@@ -74,6 +74,7 @@ class Writer:
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
         self._as_wide_at = -math.inf  # When its partner's link was last no worse than another.
+        self._partner: tuple[Peer | None, float] = None, 0.0  # Who confirmed the last pixels, and since when.
         self._queued_at = -math.inf  # When a partner's disk was last found to have a long queue.
         self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
@@ -284,11 +285,14 @@ class Writer:
         return delay
 
     def _note_crossing(self, partner: Peer) -> None:
-        """Later batches go another way only while the partner takes far less, from all nodes together, than others do."""
+        """Later batches go another way only if this one stays much narrower, since they would share another's link.
+
+        The rate of copies means nothing until it has been measured with this partner alone.
+        """
         now, other = self._host.now(), self._next_partner([partner])
         others_per_s = other.holdings.copied_per_s if other and other.holdings else 0.0
-        taken_per_s = max(self.copied.per_s(now), partner.holdings.taken_per_s if partner.holdings else 0.0)
-        if not self.narrow or others_per_s <= WIDER_FACTOR * taken_per_s:
+        measured = self._partner[0] is partner and now > self._partner[1] + PACE_OVER_S
+        if not (self.narrow and measured) or others_per_s <= WIDER_FACTOR * self.copied.per_s(now):
             self._as_wide_at = now
         elif now > self._as_wide_at + PACE_OVER_S / 2:
             self._peers.shun(partner.node.name, NARROW_SHUN_S)
@@ -324,4 +328,6 @@ class Writer:
         partner.copied_at = self._host.now()
         self.copied.note(partner.copied_at, sum(map(len, parts)))
         if caller is partner.copies:
+            if self._partner[0] is not partner:
+                self._partner = partner, partner.copied_at
             self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)
