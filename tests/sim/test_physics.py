@@ -175,6 +175,22 @@ def test_events_mark_their_frames_and_no_others():
     assert (dark == 100).all() and frames["beam"].tolist() == [True] * 6 + [False, True]
 
 
+@pytest.mark.parametrize(
+    ("module", "rises"), [("", [20] * 4), (", module = 0", [20, 0, 0, 0]), (", module = 3", [0, 0, 0, 20])]
+)
+def test_a_pedestal_drifts_in_the_module_that_its_event_names_or_else_in_all(module, rises):
+    truth = truth_of(f"""
+        detector.modules = [2, 2]
+        detector.adu_per_photon = 10
+        detector.pedestal_adu = [100, 0]
+        sample = {{ hit_prob = 0, background_photons = 0, solvent_ring_photons = 0 }}
+        event = [{{ at_s = 4, for_s = 1, kind = "pedestal_drift", adu = 40{module} }}]
+    """)
+    camera = Camera(truth, SMALL_POOL)
+    (words,) = camera.render(truth.frames(45000, 45001))
+    assert [np.unique(words[camera.sensor.module(number)]).item() - 100 for number in range(4)] == rises
+
+
 def test_large_frames_are_the_same_when_sent_as_a_list():
     truth = truth_of("detector.shape = [1024, 512]\ndetector.pixel_mm = 0.1\nsample.hit_prob = 0.5")
     camera, frames = Camera(truth, SMALL_POOL), truth.frames(0, 12)

@@ -325,7 +325,7 @@ class Event(Part, frozen=True):
     spots: Quantity = 20.0
     d_a: tuple[Positive, ...] = ()  # The rings of hexagonal ice, or of rock salt, when empty.
     count: Count = 20
-    module: Count = 0
+    module: Count | None = None  # All modules for a drift, and the first for other events.
     on_prob: Share = 1.0
     adu: float = 30.0
     lane: Count = 0
@@ -482,7 +482,9 @@ class Scenario(Part, frozen=True):
         for event in self.event:
             _require(event.lane < lanes, f"Event {event.kind} names lane {event.lane}, but there are {lanes}")
             modules = math.prod(self.detector.modules)
-            _require(event.module < modules, f"Event {event.kind} names module {event.module} of {modules}")
+            _require(
+                (event.module or 0) < modules, f"Event {event.kind} names module {event.module} of {modules}"
+            )
         counts = {
             "edge": edges,
             "remote": self.nodes.remote,

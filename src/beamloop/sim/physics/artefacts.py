@@ -23,7 +23,9 @@ class Artefact:
         self._name, self._sensor, self._chance = f"event {number}", sensor, chance
         self.hot = np.empty(0, np.int64)
         if event.kind == "hot_pixels":
-            module = np.arange(sensor.mask.size).reshape(sensor.shape)[sensor.module(event.module)].ravel()
+            module = (
+                np.arange(sensor.mask.size).reshape(sensor.shape)[sensor.module(event.module or 0)].ravel()
+            )
             self.hot = chance.generator(self._name).choice(
                 module, min(event.count, len(module)), replace=False
             )

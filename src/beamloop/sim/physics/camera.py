@@ -55,7 +55,9 @@ class Camera:
             )
         hit = self.truth.frames(0, 1)
         hit["crystals"] = 1
-        self.sensor.deposit(self.render(hit)[0], *self._bragg_photons(hit))
+        self.sensor.deposit(words := self.render(hit)[0], *self._bragg_photons(hit))
+        if self.truth.scenario.events("pedestal_drift"):
+            self.sensor.shift_pedestal(words, 0.0)
 
     def render(self, frames: Table) -> Image:
         """The raw words of these `FRAME_TRUTH` rows, as (n, rows, columns). A lone blank frame is read-only."""
@@ -169,7 +171,7 @@ class Camera:
             self.sensor.deposit(words, pixels, photons)
         for event in (artefact.event for artefact in artefacts if artefact.event.kind == "pedestal_drift"):
             rise_s = min(event.for_s, self.truth.scenario.duration_s - event.at_s)
-            self.sensor.shift_pedestal(words, event.adu * (frame["t"][0] - event.at_s) / rise_s)
+            self.sensor.shift_pedestal(words, event.adu * (frame["t"][0] - event.at_s) / rise_s, event.module)
         for module in _missing_modules(artefacts):
             words[self.sensor.module(module)] = self.sensor.invalid_word
 
@@ -205,4 +207,4 @@ def _look(phase: Phase, beam: bool, jet: bool, ring: int = 0) -> Look:
 
 
 def _missing_modules(marks: list[Artefact]) -> tuple[int, ...]:
-    return tuple(artefact.event.module for artefact in marks if artefact.event.kind == "module_missing")
+    return tuple(artefact.event.module or 0 for artefact in marks if artefact.event.kind == "module_missing")

@@ -92,10 +92,14 @@ class Sensor:
         """Add photons to these flat pixel numbers of a finished frame."""
         deposit(words.ravel(), pixels, photons, *self.response())
 
-    def shift_pedestal(self, words: Image, adu: float) -> None:
-        """Only the most sensitive stage drifts."""
-        first_stage = words < self._top
-        np.copyto(words, np.clip(words + np.float32(round(adu)), 0, self._top), "unsafe", where=first_stage)
+    def shift_pedestal(self, words: Image, adu: float, module: int | None = None) -> None:
+        """Of one module, or of all. Only the most sensitive stage drifts."""
+        area = (slice(None), slice(None)) if module is None else self.module(module)
+        rows, columns = (span.indices(size)[:2] for span, size in zip(area, self.shape, strict=True))
+        step, word = round(min(max(adu, -self._top), self._top)), self.dtype.type
+        _shift(
+            words, rows, columns, step, word(max(-step, 0)), word(self._top - max(step, 0)), word(self._top)
+        )
 
     def response(self) -> tuple[Image, Image, float]:
         """What the kernels need: pedestals and ADU a photon by stage and flat pixel, and the highest count."""
@@ -130,3 +134,21 @@ def deposit(words: Image, pixels: Image, photons: Image, pedestal: Image, gain: 
             adc, stage = adc & _ADC_MAX, min(int(adc >> 14), 2)
         before = (adc - pedestal[stage, pixel]) / gain[stage, pixel]
         words[pixel] = _word(before + photons[entry], 0.0, pixel, pedestal, gain, top)
+
+
+@kernel()
+def _shift(
+    words: Image,
+    rows: tuple[int, int],
+    columns: tuple[int, int],
+    step: int,
+    lowest: Any,
+    highest: Any,
+    top: Any,
+) -> None:
+    """The bounds have the type of the words, so that the compiler need not widen those."""
+    for row in range(*rows):
+        line = words[row, columns[0] : columns[1]]
+        for column in range(len(line)):
+            word = line[column]
+            line[column] = min(max(word, lowest), highest) + step if word < top else word
