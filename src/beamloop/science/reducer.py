@@ -445,6 +445,19 @@ def _refuse_lines_about_data_files(geometry: Geometry, detector: DetectorConfig)
         raise InputError(f"Cannot use the geometry {detector.geometry}: {' '.join(sorted(problems))}")
 
 
+def _mask_for(cluster: Cluster, shape: tuple[int, int]) -> Array:
+    detector = cluster.detector
+    mask = read_mask(cluster.path(detector.mask), shape) if detector.mask else np.zeros(shape, bool)
+    for rows in detector.dead_rows.split(",") if detector.dead_rows else ():
+        first, _, last = rows.partition("-")
+        if not (first.isdecimal() and last.isdecimal() and int(first) <= int(last) < shape[0]):
+            raise InputError(
+                f"dead_rows takes ranges of rows below {shape[0]}, such as 0-511, and not {rows!r}."
+            )
+        mask[int(first) : int(last) + 1] = True
+    return mask
+
+
 def reducer_for(cluster: Cluster) -> Reducer:
     """The reducer that the cluster file describes, ready to run."""
     detector, geometry = cluster.detector, geometry_for(cluster)
@@ -452,7 +465,7 @@ def reducer_for(cluster: Cluster) -> Reducer:
     reducer = Reducer(
         geometry,
         read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
-        read_mask(cluster.path(detector.mask), geometry.shape) if detector.mask else None,
+        _mask_for(cluster, geometry.shape),
         detector.thresholds,
         rate_hz=detector.rate_hz,
     )
