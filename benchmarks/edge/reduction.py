@@ -23,8 +23,8 @@ from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import Scenario
 from benchmarks.system.pipeline import scenario
-from tests.science.frames import jungfrau, jungfrau_words, numbered
 from tests.science.frames import detector as square_detector
+from tests.science.frames import jungfrau, jungfrau_words, numbered
 
 POOL_BYTES = 256 << 20
 
