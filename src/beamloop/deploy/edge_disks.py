@@ -32,9 +32,7 @@ def check_edge_disks(cluster: Cluster, nodes_here: list[Node]) -> None:
     folders = {node.name: folder_of(cluster, node.name) for node in edges}
     if not set(edges) <= set(nodes_here):
         return
-    devices = {
-        name: without_guesses(device_of(_nearest_existing(folder))) for name, folder in folders.items()
-    }
+    devices = {name: without_guesses(device_of(nearest_existing(folder))) for name, folder in folders.items()}
     hosts = {
         split_address(node.address)[0] for node in cluster.node if node.address and node not in nodes_here
     }
@@ -47,7 +45,7 @@ def check_edge_disks(cluster: Cluster, nodes_here: list[Node]) -> None:
         )
 
 
-def _nearest_existing(folder: Path) -> Path:
+def nearest_existing(folder: Path) -> Path:
     """A node makes its folder when it first starts, on the disk of this one."""
     folder = folder.resolve()
     return next(path for path in (folder, *folder.parents) if path.exists())
