@@ -39,7 +39,12 @@ The expected failure of the second test passes. `test_first_copies_do_not_count_
 **Cost.** Such a takeover reads the tables of the batches that have one copy. Saving their rows delays it by about 10 s at most, where that was 4 s. It takes that
 long only if the store and every ledger have lost their disks together with an edge node, or if a lone node has kept very many hits. `pixels.two` can fall after it, until repair has ended.
 
-**What is left.** Batches that those 10 s do not reach count as two until repair has made that true. So do those of the exception above. Reporting them as `one` without
-saving their rows was considered. Every later leader would have to inherit the set, and its frames would be held in memory, which grows with the shift.
+**Fourth fix.** Batches that those 10 s did not reach counted as two until repair had made that true. The limit now applies only where
+no forgotten result can have counted them, and there they are left to repair, as those whose rows cannot be saved already were. In doubt the leader goes on
+until all rows are saved: that costs time, and no wrong answer. `test_first_copies_that_a_new_leader_has_no_time_for_are_left_to_repair` and the third case of
+the test of many portions cover the two ways, in virtual time.
+
+**What is left.** The exception above: the store was put back, a node is silent or the store is empty, and the rows cannot be read or saved on two nodes either.
+Reporting such batches as `one` without saving their rows was considered. Every later leader would have to inherit the set, and its frames would be held in memory, which grows with the shift.
 
 **Rank.** 2
