@@ -12,6 +12,8 @@ import pytest
 import uvloop
 
 import beamloop
+from beamloop.cli.init import init
+from beamloop.config.file import read_cluster
 from beamloop.control.instrument import MoveKnobs
 from beamloop.control.log.watermarks import KeepWatermark, WatermarkQuorum
 from beamloop.control.steering import SubmitCommand
@@ -22,6 +24,7 @@ from beamloop.model.commands import Command
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.experiment import Badge
 from beamloop.net.real import RealHost
+from beamloop.net.tokens import add_lane_secret
 from beamloop.net.trust import local_user
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.net.trust.handshake import admit
@@ -35,6 +38,7 @@ FILES = {
     "hutch": ["node.secret", "node.key", "node.pem", "authority.pem"],
     "centre": ["centre.secret", "centre.key", "centre.pem", "authority.pem"],
     "worker": ["worker.secret"],
+    "lane": ["lane.secret"],
 }
 
 
@@ -66,6 +70,9 @@ async def answered(server, client, address, **listening):
         ("worker", "centre", 1),
         ("worker", "hutch", 1),
         ("hutch", "worker", 0),
+        ("lane", "hutch", 0),
+        ("lane", "centre", 0),
+        ("hutch", "lane", 0),
     ],
 )
 def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, count):
@@ -80,11 +87,20 @@ def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, coun
     client = host(dialler, [address] * ({dialler, listener} == {"hutch", "centre"}))
     assert uvloop.run(answered(host(listener), client, address)) == count
     if dialler != "hutch":
-        assert not uvloop.run(answered(host(listener), host(dialler), address, digest=lambda packet: packet))
+        on_the_frames_port = answered(host(listener), host(dialler), address, digest=lambda packet: packet)
+        assert bool(uvloop.run(on_the_frames_port)) == ((dialler, listener) == ("lane", "hutch"))
+
+
+def test_up_adds_the_lanes_secret_to_older_credentials(tmp_path):
+    init(tmp_path, edge=["127.0.0.1"], centre=["192.0.2.1"])
+    cluster = read_cluster(tmp_path / "cluster.toml")
+    made = (path := cluster.path(cluster.credentials) / "lane.secret").read_bytes()
+    path.unlink()
+    add_lane_secret(cluster)
+    assert path.read_bytes() == made and path.stat().st_mode & 0o777 == 0o600
 
 
 FROM_WORKERS = """
-UnknownMessage
 Abandon AskJobPiece AskPredictionJob Health HealthRequest OfferSlots Predicted PredictionJob Rerank Work
 WorkCredit WorkCreditSeen WorkDone IntegrateHits IntegratedHits OfferIntegration FetchHits
 """
@@ -108,6 +124,7 @@ def test_only_the_listed_messages_may_be_sent_without_the_hutchs_secret():
     listed = dict.fromkeys(FROM_WORKERS.split(), Trust.WORKER) | dict.fromkeys(
         FROM_THE_CENTRE.split(), Trust.CENTRE
     )
+    listed |= dict.fromkeys(["AskSetup", "AskSetupFile"], Trust.LANE)
     assert {name: rank for name, rank in ranks.items() if rank != Trust.HUTCH} == listed
     assert {least_rank(kind) for kind in (MoveKnobs, StoreCommit, SubmitCommand)} == {Trust.HUTCH}
 

@@ -34,10 +34,11 @@ def up(
     from beamloop.deploy.members import present_members, to_run
     from beamloop.deploy.own_credentials import make_credentials_if_needed
     from beamloop.deploy.process import run_process
+    from beamloop.deploy.sizing import rate_held_here
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
     from beamloop.errors import InputError
     from beamloop.net.access import members_here
-    from beamloop.net.tokens import keep_token_files_current
+    from beamloop.net.tokens import add_lane_secret, keep_token_files_current
 
     if made := make_credentials_if_needed(read_cluster(cluster_file)):
         print(
@@ -54,6 +55,7 @@ def up(
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
     check_edge_disks(members.known.applied_to(cluster), nodes)
+    add_lane_secret(cluster)
     if news := keep_token_files_current(cluster):
         print(news, flush=True)
 
@@ -70,6 +72,9 @@ def up(
         print(f"{lack}\nWaiting for an edge node that knows them to be retired.", flush=True)
         while learn_of_retirements():
             time.sleep(MEMBERS_EVERY_S)
+
+    if rate := rate_held_here(cluster, nodes):
+        print(rate, flush=True)
 
     async def supervise() -> None:
         async with supervisor, asyncio.TaskGroup() as tasks:

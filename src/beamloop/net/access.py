@@ -54,7 +54,7 @@ def members_here(cluster: Cluster) -> MemberList:
 def experiments_here(cluster: Cluster) -> dict[Path, str]:
     """The experiment of each node that has a folder with a stamp or data on this machine."""
     credentials = credentials_of(cluster)
-    shared = credentials.secrets[Trust.WORKER] if credentials else b""
+    shared = credentials.secrets.get(Trust.WORKER, b"") if credentials else b""
     digest = hmac.digest(shared, b"upgraded " + cluster.experiment_path.encode(), "sha256")
     folders = (folder_of(cluster, node.name) for node in members_here(cluster).with_all(cluster).node)
     return experiments_of(folders, upgraded_identity(cluster.experiment_path, digest))
@@ -96,6 +96,6 @@ def host_in(cluster: Cluster, name: str, remote: bool = False) -> RealHost:
     """The `Host` with which a process called `name` reaches this cluster; from the compute centre, if `remote`."""
     membership = membership_of(cluster, name)
     credentials = credentials_of(cluster, membership.members)
-    remote = remote or (credentials is not None and credentials.rank < Trust.HUTCH)
+    remote = remote or (credentials is not None and credentials.rank in (Trust.CENTRE, Trust.WORKER))
     far = Across(cluster, membership.members, remote)
     return RealHost(name, folder_of(cluster, name), credentials, far, membership)

@@ -195,7 +195,7 @@ class RealHost:
 
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)
-        least = Trust.WORKER if digest is None else Trust.HUTCH
+        least = None if digest is None else Trust.LANE
         transport, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
         self.membership.meet(peer, badge, self.now())
         if digest is not None:

@@ -5,11 +5,14 @@ whatever its token files held before. The files only tell people what the tokens
 be written.
 """
 
+import os
+from contextlib import suppress
+
 from beamloop.config.cluster import Cluster
 from beamloop.config.file import replace_file
 from beamloop.errors import InputError
 from beamloop.net.access import credentials_of
-from beamloop.net.trust.credentials import Credentials, token_files
+from beamloop.net.trust.credentials import LANE_SECRET, Credentials, token_files
 from beamloop.net.trust.ranks import Trust
 
 _RENEWED = (
@@ -33,6 +36,18 @@ def keep_token_files_current(cluster: Cluster) -> str:
         return _RENEWED if renew_tokens(cluster) else ""
     except InputError as error:
         return str(error)
+
+
+def add_lane_secret(cluster: Cluster) -> None:
+    """Credentials from before release 0.7 lack this file. The nodes do not need it, so it may fail to be written."""
+    credentials = credentials_of(cluster)
+    if credentials and credentials.rank == Trust.HUTCH:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+        with (
+            suppress(OSError),
+            os.fdopen(os.open(credentials.folder / LANE_SECRET, flags, 0o600), "wb") as file,
+        ):
+            file.write(credentials.secrets[Trust.LANE] + b"\n")
 
 
 def renew_tokens(cluster: Cluster) -> bool:

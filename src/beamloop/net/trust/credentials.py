@@ -16,8 +16,8 @@ from beamloop.errors import InputError
 from beamloop.net.trust.ranks import Trust
 
 HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
-_STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker"}
-ARCHIVE_SECRET = "archive.secret"
+_STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker", Trust.LANE: "lane"}
+ARCHIVE_SECRET, LANE_SECRET = "archive.secret", "lane.secret"
 _VALID_DAYS = 3650
 
 
@@ -117,8 +117,11 @@ _REMEDY = "Copy the credentials folder from the machine where `beamloop init` ma
 
 
 def _secrets_from(rank: Trust, secret: bytes) -> dict[Trust, bytes]:
-    lesser = hmac.new(secret, b"beamloop: one rank down", "sha256").hexdigest().encode()
-    return {rank: secret} | (_secrets_from(Trust(rank - 1), lesser) if rank else {})
+    def derived(purpose: bytes) -> bytes:
+        return hmac.new(secret, b"beamloop: " + purpose, "sha256").hexdigest().encode()
+
+    lesser = _secrets_from(Trust(rank - 1), derived(b"one rank down")) if rank > Trust.WORKER else {}
+    return {rank: secret} | lesser | ({Trust.LANE: derived(b"lane")} if rank == Trust.HUTCH else {})
 
 
 def token_files(hutch_secret: bytes, experiment_path: str, generation: int = 0) -> dict[str, bytes]:

@@ -37,7 +37,7 @@ _TRANSPORTS = {
 _GREETINGS = {
     b"BL" + name + letter: (transport, rank)
     for name, transport in _TRANSPORTS.items()
-    for letter, rank in ((b"1", Trust.HUTCH), (b"c", Trust.CENTRE), (b"w", Trust.WORKER))
+    for letter, rank in ((b"1", Trust.HUTCH), (b"c", Trust.CENTRE), (b"w", Trust.WORKER), (b"l", Trust.LANE))
 }
 _GREETING_BYTES = 4
 _NONCE_BYTES, _PROOF_BYTES = 16, 32
@@ -72,16 +72,16 @@ async def introduce(
 
 
 async def admit(
-    sock: socket.socket, credentials: Credentials | None, least: Trust, badge: Badge
+    sock: socket.socket, credentials: Credentials | None, least: Trust | None, badge: Badge
 ) -> tuple[Transport, Trust, Badge]:
-    """Returns what follows, and the peer's rank and badge."""
+    """Returns what follows, and the peer's rank and badge. Without `least`, the port takes any secret."""
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
     if credentials is None:
         _require_own_user(sock)
     _, rank = asked
-    if rank < least or (credentials and rank not in credentials.secrets):
+    if (least is not None and not rank.includes(least)) or (credentials and rank not in credentials.secrets):
         raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
     secret = credentials.secrets[rank] if credentials else b""
     nonce = secrets.token_bytes(_NONCE_BYTES)

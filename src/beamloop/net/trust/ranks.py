@@ -11,17 +11,22 @@ from beamloop.net.wire import Buffer, Message, Packet, UnknownMessage
 
 
 class Trust(IntEnum):
-    """Each secret is derived from the one above it."""
+    """Each secret is derived from the one above it. A lane's stands apart, and is derived from the hutch's."""
 
+    LANE = -1
     WORKER = 0
     CENTRE = 1
     HUTCH = 2
+
+    def includes(self, other: "Trust") -> bool:
+        """Whether a holder of this secret can derive the other."""
+        return self in (other, Trust.HUTCH) or self > other > Trust.LANE
 
 
 def least_rank(kind: type[Message]) -> Trust:
     """Who may send this message: the hutch, unless its own class sets `least_rank`. That is not inherited."""
     rank: Trust = vars(kind).get("least_rank", Trust.HUTCH)
-    return Trust.WORKER if kind is UnknownMessage else rank  # That one is only ever refused.
+    return rank
 
 
 class Restricted:
@@ -32,7 +37,10 @@ class Restricted:
 
     async def receive(self) -> Packet:
         packet = await self._connection.receive()
-        if least_rank(kind := type(packet.message)) > self._rank:
+        kind = type(packet.message)
+        if kind is not UnknownMessage and not self._rank.includes(
+            least_rank(kind)
+        ):  # That one is only refused.
             self.close()
             raise Refused(f"The {self._rank.name.lower()}'s secret does not allow {kind.__name__}.")
         return packet
