@@ -96,10 +96,18 @@ def test_frames_with_light_in_them_are_left_out(calibrate):  # noqa: F811
     )
 
 
-def test_darks_of_several_storage_cells_are_refused(calibrate):  # noqa: F811
+@pytest.mark.parametrize("room_bytes", [1, 2**30], ids=["a pass for each cell", "one pass"])
+def test_each_storage_cell_gets_the_pedestals_of_its_own_darks(calibrate, monkeypatch, room_bytes):  # noqa: F811
+    monkeypatch.setattr("beamloop.science.reduction.darks._MOST_SUMS_BYTES", room_bytes)
+    cells = np.tile([15, 0, 1, 2], 12)
+    frames = darks(48, 3000, 10) + (100 * cells[:, None, None]).astype("u2")
+    frames[5] += 200  # The shutter was open.
     with h5py.File("darks.h5", "w") as file:
-        file["data/data"], file["data/daq_rec"] = darks(40, 3000, 10), (np.arange(40)[:, None] % 4) << 8
-    assert "storage cells 0, 1, 2, 3" in calibrate("darks.h5", "--adu-per-photon", "30")
+        file["data/data"], file["data/daq_rec"] = frames, cells[:, None] << 8
+    calibrate("darks.h5", "--adu-per-photon", "30")
+    made = read_calibration("calibration.npz")
+    assert made.slots == (0, 1, 2, 15)
+    assert np.nanmean(made.pedestals, (1, 2, 3)) == pytest.approx([3000, 3100, 3200, 4500], abs=1)
 
 
 def test_scaled_counts_do_not_follow_the_frames_own_energy(tmp_path):

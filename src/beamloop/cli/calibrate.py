@@ -35,8 +35,6 @@ def calibrate(
     ] = None,
 ) -> None:
     """Make a calibration file from dark frames or pedestal files, and the detector's gain."""
-    from functools import partial
-
     import numpy as np
     from rich.console import Console
     from rich.progress import track
@@ -51,9 +49,9 @@ def calibrate(
     )
     from beamloop.cli.replay import show_notes
     from beamloop.errors import InputError
-    from beamloop.science.calibration import Calibration, Jungfrau
+    from beamloop.science.calibration import BurstCalibration, Calibration, Jungfrau
     from beamloop.science.geometry import read_geometry
-    from beamloop.science.reduction.darks import pedestals_from_darks, unlike_darks
+    from beamloop.science.reduction.darks import pedestals_by_slot
     from beamloop.science.reduction.masks import require_enough
 
     if bool(darks) == bool(pedestal) or bool(gain) == bool(adu_per_photon) or (pedestal and not gain):
@@ -67,6 +65,11 @@ def calibrate(
         for path in darks or ()
     ]
     show_notes(files)
+    cells = {cell for file in files for cell in file.storage_cells}
+    if len(cells) > 1 and (silent := [file.path for file in files if file.cells is None]):
+        raise InputError(
+            f"These darks are of several storage cells, but {silent[0]} does not record its own."
+        )
     high_gain = mode_of_darks(files, None if gain_mode is None else gain_mode == "high")
     gains = read_stages(gain, high_gain) if gain else None
     if gain and gains is not None:
@@ -74,28 +77,35 @@ def calibrate(
     if gain and gains is not None and high_gain is not None:
         require_mode(gains, gain[0], high_gain)
     if pedestal:
-        pedestals = read_stages(pedestal, high_gain)
+        by_slot = {0: read_stages(pedestal, high_gain)}
     else:
-        stages, console = 3 if gain else 1, Console(stderr=True)
-        shown = partial(track, total=sum(map(len, files)), console=console, transient=True)
-        if unlike := unlike_darks(shown(frames_in_mode(files, high_gain), "Comparing the darks"), stages):
+        console, total = Console(stderr=True), sum(map(len, files))
+        by_slot, n_unlike = pedestals_by_slot(
+            lambda purpose: track(
+                frames_in_mode(files, high_gain), purpose, total, console=console, transient=True
+            ),
+            stages=3 if gain else 1,
+        )
+        if n_unlike:
             console.print(
-                f"! {len(unlike)} frames are far brighter or darker than the others, and are left out."
+                f"! {n_unlike} frames are far brighter or darker than the others, and are left out."
             )
-        frames = enumerate(shown(frames_in_mode(files, high_gain), "Averaging the darks"))
-        pedestals = pedestals_from_darks((frame for place, frame in frames if place not in unlike), stages)
+    pedestals = next(iter(by_slot.values()))
     if gains is None:
-        per_kev = (adu_per_photon or 0) * 1000 / max(photon_ev, 1)
-        calibration = Calibration(pedestals, np.full_like(pedestals, per_kev), photon_ev)
+        gains = np.full_like(pedestals, (adu_per_photon or 0) * 1000 / max(photon_ev, 1))
+    calibration: Calibration
+    if len(by_slot) > 1:
+        calibration = BurstCalibration(list(by_slot.values()), gains, photon_ev, by_slot)
+    elif gain:
+        calibration = Jungfrau(pedestals, gains, photon_ev, min(cells, default=storage_cell))
     else:
-        recorded = (cell for file in files for cell in file.storage_cells)
-        calibration = Jungfrau(pedestals, gains, photon_ev, next(recorded, storage_cell))
+        calibration = Calibration(pedestals, gains, photon_ev)
     masked = np.isnan(calibration.photons_per_adu()[0])
     require_enough(masked, "This calibration", "Check the darks and the gain.")
     try:
         calibration.save(out)
     except OSError as error:
         raise InputError(f"Cannot write {out}: {error.strerror}. Check the path.") from None
-    print(
-        f"Wrote {out} for {masked.shape[0]} x {masked.shape[1]} pixels, of which {masked.sum():,} are masked."
-    )
+    of_cells = f" in {len(by_slot)} storage cells" if len(by_slot) > 1 else ""
+    size = f"{masked.shape[0]} x {masked.shape[1]} pixels{of_cells}"
+    print(f"Wrote {out} for {size}, of which {masked.sum():,} are masked.")

@@ -11,6 +11,7 @@ A blob holds the frame with the mask that it was reduced under, and beside that 
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
+from copy import copy
 from itertools import chain, islice
 from typing import Any, NamedTuple
 
@@ -76,6 +77,14 @@ class Compressor:
         )
         self._for_symbols = zstandard.ZstdCompressor(compression_params=symbols.ZSTD)
         self._for_lists = zstandard.ZstdCompressor(1)
+
+    def using(self, rough: Rough) -> "Compressor":
+        """One for other constants, which shares this one's buffers."""
+        if rough is self._rough:
+            return self
+        compressor = copy(self)
+        compressor._rough = rough
+        return compressor
 
     def compress(
         self,

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Sequence
 from copy import copy
 from dataclasses import replace
-from itertools import accumulate, chain, groupby, pairwise
+from itertools import accumulate, chain, groupby, pairwise, starmap
 from typing import Any
 
 import numpy as np
@@ -21,7 +21,7 @@ from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.model.setups import Veto
-from beamloop.science.calibration import Calibration, read_calibration
+from beamloop.science.calibration import BurstCalibration, Calibration, read_calibration
 from beamloop.science.compile.jit import kernel
 from beamloop.science.energies import KnobEnergies, knob_energies_at
 from beamloop.science.formats.planes import Planes
@@ -166,12 +166,23 @@ class Reducer:
             )
         return alarms
 
-    def find_peaks(self, frames: npt.ArrayLike) -> list[Table]:
-        """For (n, rows, columns), n arrays with `fs`, `ss` (array indices) and `intensity` (photons)."""
+    def find_peaks(self, frames: npt.ArrayLike, slots: npt.ArrayLike | None = None) -> list[Table]:
+        """For (n, rows, columns), n arrays with `fs`, `ss` (array indices) and `intensity` (photons).
+
+        A calibration for bursts needs each frame's slot.
+        """
         frames = self._checked(frames)
         if not len(frames):
             return []
-        found, *_ = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
+        rows = np.zeros(len(frames), ROW)
+        if self._converter.cells:
+            if slots is None or np.asarray(slots).shape != rows.shape:
+                raise InputError(
+                    "The calibration has constants for each storage cell. Give each frame's in `slots`."
+                )
+            self._require_constants(np.asarray(slots))
+            rows["slot"] = slots
+        found = self._found_in(self._converter.raw(frames), frames.dtype, rows)
         found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
         found = found[within_limit(found)]
         return np.split(
@@ -208,15 +219,40 @@ class Reducer:
             return np.zeros(0, ROW), np.empty(0, PEAK), []
         others = [it for it in self._others if it and it.geometry.shape == self.geometry.shape]
         keep_pixels = keep_pixels or None in self._others
-        if not others:
+        if not others and not self._converter.cells:
             return self._reduce_alone(run, images, info, keep_pixels)
+        self._require_constants(info["slot"])
+        others = [other for other in others if not other._lack_of(info["slot"])]
+        reducers = self._reducer_of_each(run, images, info, others) if others else [self] * len(info)
         pieces, first = [], 0
-        for reducer, same in groupby(self._reducer_of_each(run, images, info, others)):
-            part = slice(first, first := first + len(list(same)))
-            own = images if len(info) == 1 else images[part]
-            pieces.append(reducer._reduce_alone(run, own, info[part], keep_pixels))
+        for reducer, same in groupby(reducers):
+            stop = first + len(list(same))
+            for part in reducer._parts_by_slot(info, first, first := stop):
+                own = images if len(info) == 1 else images[part]
+                pieces.append(reducer._reduce_alone(run, own, info[part], keep_pixels))
         rows, details, blobs = zip(*pieces, strict=True)
         return np.concatenate(rows, dtype=ROW), np.concatenate(details), list(chain(*blobs))
+
+    def _lack_of(self, slots: Array) -> str:
+        return self.calibration.lack_of(slots.tolist()) if self.calibration else ""
+
+    def _require_constants(self, slots: Array) -> None:
+        if cause := self._lack_of(slots):
+            raise InputError(f"These frames cannot be calibrated. {cause}")
+
+    def _parts_by_slot(self, info: Table, first: int, stop: int) -> list[slice]:
+        """Divide these frames, so that one set of constants serves each part."""
+        changes = np.flatnonzero(np.diff(info["slot"][first:stop])).tolist() if self._converter.cells else []
+        return list(starmap(slice, pairwise([first, *(first + 1 + place for place in changes), stop])))
+
+    def _found_in(self, raw: Raw, dtype: np.dtype[Any], rows: Table) -> Table:
+        """The FOUND of frames in any slots."""
+        parts = []
+        for part in self._parts_by_slot(rows, 0, len(rows)):
+            finder = self._finder.of_slot(int(rows["slot"][part.start]))
+            parts.append(finder.find(raw._replace(offsets=raw.offsets[part]), dtype, rows[part])[0])
+            parts[-1]["frame"] += part.start
+        return np.concatenate(parts)
 
     def _reducer_of_each(
         self, run: int, images: Any, info: Table, others: "list[Reducer]"
@@ -227,8 +263,10 @@ class Reducer:
             other_ev = other._stored_energies(run, info)
             alike = (other.files_digest, other._veto) == (self.files_digest, self._veto)
             if not alike or not np.array_equal(other_ev, own_ev, equal_nan=True):
-                chosen[other._possible_hits(images, abs(other_ev), np.flatnonzero(chosen == 0))] = number
-        chosen[self._possible_hits(images, abs(own_ev), np.flatnonzero(chosen))] = 0
+                chosen[other._possible_hits(images, info, abs(other_ev), np.flatnonzero(chosen == 0))] = (
+                    number
+                )
+        chosen[self._possible_hits(images, info, abs(own_ev), np.flatnonzero(chosen))] = 0
         return [others[it - 1] if it else self for it in chosen]
 
     def _reduce_alone(
@@ -242,9 +280,10 @@ class Reducer:
             rows["reduction"][
                 incomplete(np.asarray(images) if isinstance(images, Planes) else images, self._packets)
             ] ^= INCOMPLETE
-        dtype = _dtype_of(images)
-        conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
-        found, drifts, lights = self._finder.find(raw, dtype, rows)
+        dtype, slot = _dtype_of(images), int(rows["slot"][0])
+        converter, finder = self._converter.of_slot(slot), self._finder.of_slot(slot)
+        conversion, raw = finder.conversion(dtype), converter.raw(images)
+        found, drifts, lights = finder.find(raw, dtype, rows)
         details, kept, found, hot = self._judge(run, found, raw, conversion, rows)
         self._finder.pedestal_tracker.learn(images, int(rows["frame"][0]), self.rate_hz)
         if keep_pixels:
@@ -257,9 +296,13 @@ class Reducer:
             )
         blobs = []
         if len(kept):
-            stored, unmasked = self._converter.conversion(dtype), self._converter.unmasked(images, raw, dtype)
+            stored, unmasked = converter.conversion(dtype), converter.unmasked(images, raw, dtype)
             scaled, drifts = in_units_of_pixels(rows, drifts) if self._knob_energies else (rows, drifts)
-            blobs = self._compressor().compress_each(raw, stored, scaled, drifts, kept, unmasked)
+            blobs = (
+                self._compressor()
+                .using(converter.rough)
+                .compress_each(raw, stored, scaled, drifts, kept, unmasked)
+            )
             rows["pixel_bytes"] = scaled["pixel_bytes"]
         rows["photon_ev"] = stored_ev
         note_light(rows, lights)  # Last, since the steps above need the level of the pixels.
@@ -278,14 +321,14 @@ class Reducer:
         knob_ev = knob_energies_at(self._knob_energies, run, info["frame"].tolist())
         return np.where(np.isnan(own_ev) & (knob_ev > 0), -knob_ev, own_ev)
 
-    def _possible_hits(self, images: Any, photon_ev: Array, places: Array) -> Array:
+    def _possible_hits(self, images: Any, info: Table, photon_ev: Array, places: Array) -> Array:
         """Those of `places` whose frames have enough peaks, hot ones included. Nothing is learnt from them."""
         if not len(places):
             return places
         rows, raw = np.zeros(len(places), ROW), self._converter.raw(images)
-        rows["photon_ev"] = photon_ev[places]
+        rows["photon_ev"], rows["slot"] = photon_ev[places], info["slot"][places]
         try:
-            found, *_ = self._finder.find(raw._replace(offsets=raw.offsets[places]), _dtype_of(images), rows)
+            found = self._found_in(raw._replace(offsets=raw.offsets[places]), _dtype_of(images), rows)
         except InputError:  # Its calibration is for another type of pixel, so these were not taken under it.
             return places[:0]
         found = found[(found["shape"] != Shape.LONE.value) | self._veto.lone_pixels]
@@ -418,6 +461,9 @@ def _digest(
         for part in calibration.pedestal, calibration.photons_per_adu(geometry.photon_ev):
             digest.update(part.data)
         digest.update(b"per photon" * calibration.per_photon)
+        if isinstance(calibration, BurstCalibration):
+            for part in calibration.pedestals, calibration.gains, np.array(calibration.slots):
+                digest.update(part.data)
         if calibration.storage_cell is not None:
             digest.update(f"cell {calibration.storage_cell}".encode())
     elif geometry.scales_files:

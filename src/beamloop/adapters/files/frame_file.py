@@ -35,11 +35,20 @@ class FrameFile:
     is_rescaled: bool = False
     stores_integers: bool = True  # Its frames may be given as floats all the same.
     counts_photons: bool = False  # Its header says so.
-    storage_cells: frozenset[int] = frozenset()  # JUNGFRAU only: those that its frames come from.
+    cells: Array | None = None  # Each frame's storage cell, if the frames are raw and the file records it.
     settings: frozenset[int] = frozenset()  # slsReceiver's files only: those that its modules record.
 
     def __len__(self) -> int:
         return len(self.events)
+
+    @property
+    def storage_cells(self) -> frozenset[int]:
+        return frozenset(() if self.cells is None else self.cells.tolist())
+
+    @property
+    def slots(self) -> Array:
+        """One for each frame."""
+        return np.zeros(len(self), np.uint16) if self.cells is None else self.cells
 
     @property
     def distance_mm(self) -> Array:

@@ -151,7 +151,8 @@ def open_hdf5(
         adu_per_photon, other_units = readers[0].scaling.own_scale(known_ev)
         sign_of_stages = getattr(readers[0].companions.sign_of_stages, "name", "")
         is_rescaled = any(reader.scaling.changes_values for reader in readers)
-        cells = storage_cells_of(daq_rec) | _listed_cells(file, series, events, ignored)
+        if (cells := storage_cells_of(daq_rec)) is None:
+            cells = _listed_cells(file, series, events, ignored)
 
     def frames() -> Iterator[Array]:
         with opened(path) as file:
@@ -183,7 +184,7 @@ def open_hdf5(
         sign_of_stages,
         is_rescaled,
         stores_integers=series.stacks[0].written.dtype.kind != "f",
-        storage_cells=cells,
+        cells=cells,
     )
 
 
@@ -303,14 +304,14 @@ def _modules(file: Any, parts: list[_Part], events: Array) -> list[Module]:
     return modules
 
 
-def _listed_cells(file: Any, series: Series, events: Array, ignored: Collection[str]) -> frozenset[int]:
+def _listed_cells(file: Any, series: Series, events: Array, ignored: Collection[str]) -> Array | None:
     """The storage cells as European XFEL lists them: a row for each frame, with 0 for a module that is absent."""
     if series.stacks[0].written.dtype.kind != "u":
-        return frozenset()  # Corrected frames have lost their cells' pedestals.
+        return None  # Corrected frames have lost their cells' pedestals.
     fields = Fields([*groups_beside(file, series.stacks[0].name), file.get("entry_1")], ignored)
     if (cells := fields.first("memoryCell|cellId")) is None or cells.shape[:1] != (series.count,):
-        return frozenset()
-    return frozenset(cells[()].reshape(series.count, -1)[events].max(axis=1).tolist())
+        return None
+    return np.asarray(cells[()].reshape(series.count, -1)[events].max(axis=1))
 
 
 def _corrected(frame: Array, event: int, readers: list[_PartReader]) -> Array:

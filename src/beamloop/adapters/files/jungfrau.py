@@ -7,13 +7,14 @@ import numpy as np
 
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.errors import InputError, require
+from beamloop.science.calibration import Calibration
 from beamloop.science.jungfrau_settings import (
-    CELL_SHIFT,
     FIXED_STAGE_BITS,
     FORCED_STAGE_BITS,
     HIGH_GAIN_BIT,
     LEAST_HIGH_GAIN,
     MODE_NAMES,
+    cell_of,
 )
 from beamloop.science.reduction.photons import Array
 
@@ -66,18 +67,31 @@ def high_gain_of(daq_rec: Array | None) -> Array | None:
     return np.where(settings & FORCED_STAGE_BITS, np.nan, settings & HIGH_GAIN_BIT)
 
 
-def storage_cells_of(daq_rec: Array | None) -> frozenset[int]:
-    settings = np.zeros(0, np.int64) if daq_rec is None else daq_rec[:, :1].astype(np.int64)
-    return frozenset((settings.ravel() >> CELL_SHIFT & 0xF).tolist())
+def storage_cells_of(daq_rec: Array | None) -> Array | None:
+    return None if daq_rec is None or not daq_rec.size else cell_of(daq_rec[:, 0].astype(np.int64))
+
+
+def require_cells(files: Sequence[FrameFile], calibration: Calibration) -> None:
+    """Raises unless the calibration has constants for the storage cells that these files record."""
+    if (
+        not calibration.slots
+        and len(cells := sorted({cell for file in files for cell in file.storage_cells})) > 1
+    ):
+        raise InputError(
+            f"These frames come from the storage cells {', '.join(map(str, cells))}. Each has pedestals of its own, "
+            "and this calibration holds only one set. Calibrate with darks of all these cells."
+        )
+    for file in files if calibration.slots else ():
+        if file.cells is None:
+            raise InputError(
+                f"The calibration is for bursts, but {file.path} does not record each raw frame's storage cell."
+            )
+        if cause := calibration.lack_of(file.storage_cells):
+            raise InputError(f"Cannot use the frames of {file.path}. {cause}")
 
 
 def modes_in(files: Sequence[FrameFile]) -> set[bool]:
-    """The gain modes that these files record, with true for high gain. Raises unless one calibration can fit them."""
-    if len(cells := sorted({cell for file in files for cell in file.storage_cells})) > 1:
-        raise InputError(
-            f"These frames come from the storage cells {', '.join(map(str, cells))}. Each has pedestals of its own, "
-            "and a calibration holds only one set. Give the frames of one cell."
-        )
+    """The gain modes that these files record, with true for high gain."""
     recorded = [file.high_gain for file in files if file.high_gain is not None]
     return {mode for mode in (False, True) if any((values == mode).any() for values in recorded)}
 
@@ -101,11 +115,14 @@ def mode_of_darks(files: Sequence[FrameFile], asked: bool | None) -> bool | None
     return next(iter(modes), None) if asked is None else asked
 
 
-def frames_in_mode(files: Sequence[FrameFile], high_gain: bool | None) -> Iterator[Array]:
+def frames_in_mode(files: Sequence[FrameFile], high_gain: bool | None) -> Iterator[tuple[int, Array]]:
+    """Each with its storage cell, or with 0 if the files name no more than one."""
+    has_bursts = len({cell for file in files for cell in file.storage_cells}) > 1
     for file in files:
+        slots = file.slots * has_bursts
         for number, frame in enumerate(file.frames()):
             if high_gain is None or file.high_gain is None or file.high_gain[number] != (not high_gain):
-                yield frame
+                yield int(slots[number]), frame
 
 
 def _read(path: Path) -> Array:

@@ -15,10 +15,10 @@ import numpy as np
 
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.adapters.files.headers import Header
-from beamloop.adapters.files.jungfrau import high_gain_of, storage_cells_of
+from beamloop.adapters.files.jungfrau import high_gain_of
 from beamloop.adapters.files.sls_numbering import Numbering
 from beamloop.errors import InputError
-from beamloop.science.jungfrau_settings import SETTING_BITS
+from beamloop.science.jungfrau_settings import SETTING_BITS, cell_of
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
@@ -82,7 +82,7 @@ def joined_ports(path: Path, ports: list[Port], layout: Layout, has_settings: bo
         partial(_no_geometry, path),
         notes=tuple(f"{path}: {note}" for note in notes),
         high_gain=high_gain_of(settings[kept]) if has_settings else None,
-        storage_cells=storage_cells_of(np.array([*all_settings])[:, np.newaxis]),
+        cells=_cells(path, ports, records[kept]) if has_settings else None,
         settings=frozenset(all_settings),
     )
 
@@ -133,6 +133,20 @@ def _require_same_shots(path: Path, ports: list[Port], records: Array) -> None:
             "start and has a clock of its own. Move its files away, and give `replay` --skip-absent. Before recording, "
             "set nextframenumber and check the trigger cables."
         )
+
+
+def _cells(path: Path, ports: list[Port], records: Array) -> Array:
+    """Each frame's storage cell. Raises `InputError` if its ports name different ones."""
+    cells = np.full(len(records), -1)
+    for port, own in zip(ports, records.T, strict=True):
+        of_port, before = cell_of(port.headers["settings"][own[own >= 0]]), cells[own >= 0]
+        if ((before >= 0) & (before != of_port)).any():
+            raise InputError(
+                f"The modules of {path} took one frame in different storage cells. Give them all the same "
+                "storagecell_start and extrastoragecells."
+            )
+        cells[own >= 0] = of_port
+    return cells
 
 
 def _caught(headers: Array, rows: int) -> Array:

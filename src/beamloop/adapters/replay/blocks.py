@@ -33,6 +33,7 @@ async def blocks_of(
                 info["frame"] = first + np.arange(len(pixels))
                 info["time_s"], info["monitor"] = time.monotonic() - began_s, np.nan
                 info["photon_ev"] = reader.file.photon_ev[done : done + len(pixels)]
+                info["slot"] = reader.file.slots[done : done + len(pixels)]
                 first, done = first + len(pixels), done + len(pixels)
                 yield info, pixels
             readers.popleft()

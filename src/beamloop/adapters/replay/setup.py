@@ -12,7 +12,7 @@ import numpy as np
 
 from beamloop.adapters.files import FrameFile, open_frames
 from beamloop.adapters.files.frame_file import Corrections
-from beamloop.adapters.files.jungfrau import modes_in, require_mode
+from beamloop.adapters.files.jungfrau import modes_in, require_cells, require_mode
 from beamloop.adapters.replay.headers import (
     cropped,
     own_geometry,
@@ -82,9 +82,9 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
         raise InputError("--calibration and --adu-per-photon both give the scale. Leave one out.")
     geometry, files = with_photon_energy(with_distance(geometry, files), files)
     geometry.require_complete()
-    if request.calibration and (modes := modes_in(files)):
-        constants = read_calibration(request.calibration)
-        for mode in modes if constants.stages == 3 else ():
+    if request.calibration:
+        require_cells(files, constants := read_calibration(request.calibration))
+        for mode in modes_in(files) if constants.stages == 3 else ():
             require_mode(constants.gain, request.calibration, mode)
     n_frames = sum(map(len, files))
 

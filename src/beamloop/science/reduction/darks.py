@@ -1,7 +1,8 @@
-"""Pedestals from dark frames: each pixel's mean in each gain stage."""
+"""Pedestals from dark frames: each pixel's mean in each gain stage and storage cell."""
 
 import warnings
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -16,11 +17,40 @@ _VALUE_BITS = 0x3FFF
 _UNLIKE = 10.0  # Times the usual distance of a frame's mean from the median frame's.
 _HARMLESS = 0.5  # Times a pixel's noise. A frame that is off by less biases nothing.
 _SAMPLE_PIXELS = 1000  # About so many of each frame are compared.
+_MOST_SUMS_BYTES = 4 << 30  # If the sums of all cells take more, the darks are read several times.
+
+
+def pedestals_by_slot(
+    read: Callable[[str], Iterable[tuple[int, Array]]], stages: int
+) -> tuple[dict[int, Array], int]:
+    """What `pedestals_from_darks` gives for each slot, and how many frames were left out as unlike the others.
+
+    `read` is told what it is for, and gives the same slots and frames each time.
+    """
+    samples, n_pixels = defaultdict[int, list[Array]](list), 1
+    for slot, frame in read("Comparing the darks"):
+        samples[slot].append(_sample_of(frame))
+        n_pixels = frame.size
+    if not samples:
+        pedestals_from_darks([], stages)  # It says that there are too few.
+    unlike = {slot: unlike_darks(own, stages) for slot, own in samples.items()}
+    slots, pedestals = sorted(samples), {}
+    at_once = max(_MOST_SUMS_BYTES // (32 * stages * n_pixels), 1)
+    for first in range(0, len(slots), at_once):
+        sums = {slot: _Sums(stages) for slot in slots[first : first + at_once]}
+        n_seen = dict.fromkeys(slots, 0)
+        for slot, frame in read("Averaging the darks"):
+            if slot in sums and n_seen[slot] not in unlike[slot]:
+                sums[slot].add(frame)
+            n_seen[slot] += 1
+        for slot, own in sums.items():
+            pedestals[slot] = own.pedestals(f" of storage cell {slot}" if len(slots) > 1 else "")
+    return pedestals, sum(map(len, unlike.values()))
 
 
 def unlike_darks(frames: Iterable[Array], stages: int) -> set[int]:
     """The places of the frames whose mean is far from that of the others in their stage, as with the shutter open."""
-    samples = [frame.ravel()[:: frame.size // _SAMPLE_PIXELS | 1].copy() for frame in frames]
+    samples = list(map(_sample_of, frames))
     if len({(it.shape, it.dtype) for it in samples}) != 1 or (stages == 3 and samples[0].dtype.kind == "f"):
         return set()
     unlike: set[int] = set()
@@ -44,40 +74,58 @@ def pedestals_from_darks(frames: Iterable[Array], stages: int) -> Array:
 
     A pixel is NaN, and so masked, if it is stuck, far noisier than most, or seldom in the stage that others are in.
     """
-    count = zeros = total = squares = np.zeros(0)
-    least_noise = 0.0
+    sums = _Sums(stages)
     for frame in frames:
-        if not count.size:
-            count, zeros, total, squares = np.zeros((4, stages, *frame.shape))
-            least_noise = _least_noise(frame)
-        if frame.shape != count.shape[1:] or (stages == 3 and frame.dtype.kind == "f"):
+        sums.add(frame)
+    return sums.pedestals()
+
+
+class _Sums:
+    """Of the dark frames of one storage cell."""
+
+    def __init__(self, stages: int) -> None:
+        self._stages, self._sums, self._least_noise = stages, np.zeros((4, 0)), 0.0
+
+    def add(self, frame: Array) -> None:
+        if not self._sums.size:
+            self._sums, self._least_noise = np.zeros((4, self._stages, *frame.shape)), _least_noise(frame)
+        count, zeros, total, squares = self._sums
+        if frame.shape != count.shape[1:] or (self._stages == 3 and frame.dtype.kind == "f"):
             raise InputError(f"A dark frame is {frame.shape} of {frame.dtype}. Give raw frames of one size.")
-        for stage in range(stages):
-            inside, value = _measured(frame, stage, stages)
+        for stage in range(self._stages):
+            inside, value = _measured(frame, stage, self._stages)
             if inside.any():
                 count[stage] += inside
                 zeros[stage] += inside & (value == 0)
                 total[stage] += value
                 squares[stage] += value * value
-    for stage in range(len(count)):
-        count[stage] -= zeros[stage] * _zero_is_flag(total[stage] / np.maximum(count[stage], 1))
-    usual = np.median(count, axis=(1, 2)) if count.size else np.zeros(stages)
-    if usual.min() < LEAST_FRAMES:
-        forced = ", with the detector forced into each stage in turn" if stages == 3 else ""
-        raise InputError(
-            f"There are {usual.min():.0f} dark frames in gain stage G{usual.argmin()}. "
-            f"Take at least {LEAST_FRAMES}{forced}."
-        )
-    with np.errstate(invalid="ignore"):
-        pedestal = total / count
-        noise = np.sqrt(np.maximum(squares[0] / count[0] - pedestal[0] ** 2, 0))
-    pedestal[count < usual[:, None, None] / 2] = np.nan
-    usual_noise = float(np.nanmedian(noise))
-    if usual_noise > 2 * least_noise:  # With less, a pixel that never changes is normal.
-        pedestal[:, noise <= usual_noise / 1000] = np.nan
-    if usual_noise or least_noise:
-        pedestal[:, noise > _NOISIEST * max(usual_noise, least_noise)] = np.nan
-    return pedestal.astype(np.float32)
+
+    def pedestals(self, of_cell: str = "") -> Array:
+        """It uses the sums up. `of_cell` names the cell in an error."""
+        (count, zeros, total, squares), stages, least_noise = self._sums, self._stages, self._least_noise
+        for stage in range(len(count)):
+            count[stage] -= zeros[stage] * _zero_is_flag(total[stage] / np.maximum(count[stage], 1))
+        usual = np.median(count, axis=(1, 2)) if count.size else np.zeros(stages)
+        if usual.min() < LEAST_FRAMES:
+            forced = ", with the detector forced into each stage in turn" if stages == 3 else ""
+            raise InputError(
+                f"There are {usual.min():.0f} dark frames in gain stage G{usual.argmin()}{of_cell}. "
+                f"Take at least {LEAST_FRAMES}{forced}."
+            )
+        with np.errstate(invalid="ignore"):
+            pedestal = total / count
+            noise = np.sqrt(np.maximum(squares[0] / count[0] - pedestal[0] ** 2, 0))
+        pedestal[count < usual[:, None, None] / 2] = np.nan
+        usual_noise = float(np.nanmedian(noise))
+        if usual_noise > 2 * least_noise:  # With less, a pixel that never changes is normal.
+            pedestal[:, noise <= usual_noise / 1000] = np.nan
+        if usual_noise or least_noise:
+            pedestal[:, noise > _NOISIEST * max(usual_noise, least_noise)] = np.nan
+        return pedestal.astype(np.float32)
+
+
+def _sample_of(frame: Array) -> Array:
+    return frame.ravel()[:: frame.size // _SAMPLE_PIXELS | 1].copy()
 
 
 def _measured(words: Array, stage: int, stages: int) -> tuple[Array, Array]:

@@ -49,6 +49,11 @@ class Searched(NamedTuple):
     hot: Array  # Which of `found` seem to be stuck pixels.
     lights: Table
 
+    @property
+    def slot(self) -> int:
+        """If that decides the constants, it is the same for the whole batch."""
+        return int(self.rows["slot"][0])
+
 
 class Allowance:
     """Bounds the near misses of one setting. A lane sees only some frames, so their numbers tell it the time."""
@@ -173,7 +178,7 @@ class NearMisses:
         if self._second_search is None:
             listed = np.isin(batch.found["frame"], places) & _are_peaks(batch.found)
             return batch.found[listed], batch.hot[listed]
-        finder, hot_pixels = self._second_search
+        finder, hot_pixels = self._second_search[0].of_slot(batch.slot), self._second_search[1]
         raw, rows = _part_of(batch, places, batch.rows["photon_ev"])
         found, *_ = finder.find(raw, batch.dtype, rows)
         hot = hot_pixels.recognise(found, raw, finder.conversion(batch.dtype), DEFAULTS.min_peaks)
@@ -187,7 +192,7 @@ class NearMisses:
         if not len(places := np.flatnonzero(is_blank & (batch.stored_ev < 0) & (lowest_ev > 0))):
             return batch.found[:0]
         raw, lowered = _part_of(batch, places, lowest_ev)
-        found, *_ = self._finder.find(raw, batch.dtype, lowered)
+        found, *_ = self._finder.of_slot(batch.slot).find(raw, batch.dtype, lowered)
         found["frame"] = places[found["frame"]]
         found["intensity"] *= (lowest_ev / rows["photon_ev"])[found["frame"]]  # In the photons of the row.
         return _of_hits(

@@ -5,6 +5,7 @@ through one compiled kernel, so a change of bit depth never waits for the compil
 """
 
 from collections.abc import Sequence
+from copy import copy
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 from beamloop.errors import InputError
-from beamloop.science.calibration import Calibration
+from beamloop.science.calibration import BurstCalibration, Calibration
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import WIDTH, Lanes, bits, filled, load_clipped, places, prefetch, where
 from beamloop.science.energies import SAME_GAIN
@@ -129,11 +130,10 @@ class Converter:
             np.isnan(self.scale[0][wanted.ravel()]), "The calibration", "Its constants must be finite."
         )
         starts = np.flatnonzero(np.logical_or.reduceat(bad.ravel(), np.arange(0, bad.size, WIDTH))) * WIDTH
-        in_groups = (starts[:, np.newaxis] + np.arange(WIDTH)).ravel()
+        self._in_groups = (starts[:, np.newaxis] + np.arange(WIDTH)).ravel()
         self._group_starts = np.append(starts, bad.size + WIDTH)
-        self._group_pedestal = self.pedestal.take(in_groups, axis=1, mode="clip")
-        self._group_scale = self.scale.take(in_groups, axis=1, mode="clip")
-        self.scale[:, bad.ravel()] = np.nan
+        self._group_pedestal = self.pedestal.take(self._in_groups, axis=1, mode="clip")
+        self._take_scale(self.scale, bad)
         self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
         require_enough(
             ~self.usable[wanted], "The sum of the masks, bad regions and calibration", "Check each of them."
@@ -148,6 +148,39 @@ class Converter:
         self._zero_is_flag = (
             calibration is not None and np.mean(self.pedestal[0, ::97] > REAL_PEDESTAL_ADU) > 0.5
         )
+        self.cells: dict[int, Converter] = {}  # By slot, if the storage cells have constants of their own.
+        if isinstance(calibration, BurstCalibration):
+            self.cells = {
+                slot: self._for_cell(calibration, place, geometry.photon_ev, bad)
+                for place, slot in enumerate(calibration.slots)
+            }
+
+    def _take_scale(self, scale: Array, bad: Array) -> None:
+        self.scale, self._group_scale = scale, scale.take(self._in_groups, axis=1, mode="clip")
+        scale[:, bad.ravel()] = np.nan
+
+    def _for_cell(
+        self, bursts: BurstCalibration, place: int, photon_ev: float | None, bad: Array
+    ) -> "Converter":
+        """Cells with one gain share their `scale`. A pedestal that is NaN masks its pixel just as well."""
+        cell = copy(self)
+        cell._conversions, cell._unmasked_conversions = {}, {}
+        cell.pedestal = bursts.pedestals[place].reshape(-1, bad.size)
+        cell._group_pedestal = cell.pedestal.take(self._in_groups, axis=1, mode="clip")
+        if len(bursts.gains) > 1:
+            own = Calibration(
+                bursts.pedestal, bursts.gains[place], bursts.photon_energy_ev, bursts.per_photon
+            )
+            cell._take_scale(own.photons_per_adu(photon_ev).reshape(-1, bad.size), bad)
+        scale = np.where(np.isfinite(cell.pedestal[0]), cell.scale[0], np.float32(np.nan))
+        source = f"Storage cell {bursts.slots[place]} of the calibration"
+        require_enough(np.isnan(scale[self.usable.ravel()]), source, "Its constants must be finite.")
+        # Codes of another type would have to be compiled anew, and so many shared tables would take too many files.
+        cell.rough = rough_constants(cell.pedestal[0], scale, self.rough.pedestal.dtype, keep=np.asarray)
+        return cell
+
+    def of_slot(self, slot: int) -> "Converter":
+        return self.cells[slot] if self.cells else self
 
     def raw(self, frames: Array | Sequence[Array] | Planes) -> Raw:
         """Separate frames have one shape and type. They are read where they lie, so keep them meanwhile."""

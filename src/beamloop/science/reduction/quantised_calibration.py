@@ -5,6 +5,7 @@ rests on these codes: they choose where to look, or come with a bound on their e
 """
 
 import math
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -40,10 +41,13 @@ class Rough(NamedTuple):
     whole: bool  # Whether 16-bit arithmetic will do: the pedestals are whole, and a photon raises the value.
 
 
-def rough_constants(pedestal: Array, scale: Array, dtype: Any = None) -> Rough:
+def rough_constants(
+    pedestal: Array, scale: Array, dtype: Any = None, keep: Callable[[Array], Array] = shared
+) -> Rough:
     """From the first stage's flat `pedestal` and `scale`, which is NaN for a masked pixel.
 
     `dtype` is that of the pedestal's codes. By default it is the smallest that is fine enough.
+    `keep` puts a table of codes where it is to stay.
     """
     usable = np.isfinite(scale)
     sample = np.flatnonzero(usable)[::7]
@@ -68,14 +72,14 @@ def rough_constants(pedestal: Array, scale: Array, dtype: Any = None) -> Rough:
     coded = gain_codes[:-WORDS] > 0
     gain_codes[:-WORDS][~usable] = 1
     return Rough(
-        pedestal=shared(pedestal_codes),
+        pedestal=keep(pedestal_codes),
         pedestal_origin=float(low - step),
         pedestal_step=float(step),
         highest_pedestal=float(low + step * (int(pedestal_codes.max()) - 1)),
         pedestal_error=_worst(
             (low - step + step * pedestal_codes[:-WORDS].astype(np.float32) - pedestal) * scale, coded
         ),
-        gain=shared(gain_codes),
+        gain=keep(gain_codes),
         gain_origin=gain_origin,
         gain_step=gain_step,
         gain_error=_worst(

@@ -4,6 +4,7 @@ Nothing is carried from one frame to the next. The variance is never below that 
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -55,11 +56,13 @@ def new_background(n_bins: int) -> Background:
     )
 
 
-def sample_conversion(conversion: Conversion, plan: Plan) -> Conversion:
+def sample_conversion(
+    conversion: Conversion, plan: Plan, keep: Callable[[Array], Array] = shared
+) -> Conversion:
     """The constants of the sample's pixels, by slot."""
     pedestal, scale = (table.take(plan.slot_pixel, 1) for table in (conversion.pedestal, conversion.scale))
     scale[:, plan.slot_pixel < 0] = np.nan
-    return conversion._replace(pedestal=shared(pedestal), scale=shared(scale))
+    return conversion._replace(pedestal=keep(pedestal), scale=keep(scale))
 
 
 @step()

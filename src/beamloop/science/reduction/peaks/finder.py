@@ -44,12 +44,13 @@ from beamloop.science.reduction.peaks.local_scan import (
 )
 from beamloop.science.reduction.peaks.measure import Patch, Shape, measure, new_patch, prefetch_patch
 from beamloop.science.reduction.peaks.pedestal_tracker import PedestalTracker
-from beamloop.science.reduction.peaks.plan import Plan, make_plan, of_slots
+from beamloop.science.reduction.peaks.plan import Plan, make_plan, of_slots, plan_for_cell
 from beamloop.science.reduction.peaks.saturated import join_saturated
 from beamloop.science.reduction.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
 from beamloop.science.reduction.peaks.sieve import Sieve, units_a_photon
 from beamloop.science.reduction.photons import Array, Conversion, Converter, Drift, Raw, for_frame, frame_of
 from beamloop.science.reduction.quantised_calibration import Rough
+from beamloop.science.reduction.shared_tables import shared
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
@@ -63,6 +64,7 @@ _PIXELS_A_CANDIDATE = 8192  # Unshuffling that many in a row takes as long as fe
 _Tables = tuple[
     Conversion, Conversion, Rough, Plan
 ]  # The second conversion is that of the background's sample.
+_Conversions = dict[np.dtype[Any], tuple[Conversion, Conversion]]
 
 
 class _Workspace(NamedTuple):
@@ -105,8 +107,20 @@ class PeakFinder:
         self._plan = make_plan(geometry, converter, modules)
         self.pedestal_tracker = PedestalTracker(converter, self._plan)
         self._sigmas = self._sigmas_for(false_peaks)
-        self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
+        self._conversions: _Conversions = {}
         self._thread = threading.local()
+        self._cells: dict[int, tuple[Converter, Plan, _Conversions]] = {
+            slot: (cell, plan_for_cell(self._plan, converter, cell), {})
+            for slot, cell in converter.cells.items()
+        }
+
+    def of_slot(self, slot: int) -> "PeakFinder":
+        """The finder for the frames in this slot, which shares this one's buffers."""
+        if not self._cells:
+            return self
+        finder = copy(self)
+        finder._converter, finder._plan, finder._conversions = self._cells[slot]
+        return finder
 
     def allowing(self, false_peaks: float) -> "PeakFinder":
         """A finder with another `false_peaks`, which shares this one's tables and buffers."""
@@ -121,7 +135,8 @@ class PeakFinder:
     def conversion(self, dtype: np.dtype[Any]) -> Conversion:
         if dtype not in self._conversions:
             conversion = self._converter.conversion(dtype)
-            self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan)
+            keep = np.asarray if self._cells else shared
+            self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan, keep)
         return self._conversions[dtype][0]
 
     def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array, Array]:

@@ -129,7 +129,8 @@ class PedestalTracker:
 
     def learn(self, images: Any, first_frame: int, rate_hz: float | None) -> None:
         """Look at one of these frames, if it is time to. Hits serve as well as blanks, since spots only add photons."""
-        if not len(self._converter.pedestal):
+        # With bursts, each storage cell would need a measurement and a correction of its own.
+        if not len(self._converter.pedestal) or self._converter.cells:
             return
         # The gaps vary, so that the looks do not keep in step with a pattern of pulses.
         gap = (rate_hz or 1000) / LOOKS_A_SECOND + self._n_looks % 3

@@ -81,6 +81,12 @@ def make_plan(geometry: Geometry, converter: Converter, modules: Array) -> Plan:
     )
 
 
+def plan_for_cell(plan: Plan, converter: Converter, storage_cell: Converter) -> Plan:
+    """From the plan for `converter`, that for the constants of one of its storage cells."""
+    gain = plan.cell_gain if storage_cell.scale is converter.scale else _cell_gain(storage_cell)
+    return plan._replace(code_start=np.arange(0, plan.bins.size, plan.bins.shape[1]), cell_gain=gain)
+
+
 def of_slots(parts: Array, plan: Plan) -> Array:
     """From the number of each pixel's panel or module, that of each slot of the sample, or -1."""
     return np.where(plan.slot_pixel >= 0, parts.ravel()[plan.slot_pixel], -1).astype(np.int32)

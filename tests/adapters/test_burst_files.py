@@ -1,0 +1,35 @@
+"""Files of bursts, from their darks to indexed hits."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from beamloop.adapters.replay.setup import Request, prepare
+from beamloop.cli.calibrate import calibrate
+from beamloop.errors import InputError
+from tests.adapters.test_jungfrau_raw import DETECTOR, GAIN, PEDESTAL, PHOTON_EV, crystals  # noqa: F401
+
+
+@pytest.mark.system
+def test_bursts_are_calibrated_and_replayed_with_each_frames_own_cell(tmp_path, crystals):  # noqa: F811
+    cells, stages = np.tile([15, 0], 30), np.arange(60) // 20
+    darks = PEDESTAL[stages] + (np.array([0, 0x4000, 0xC000])[stages] + 70 * cells)[:, None, None]
+    master = DETECTOR.write(
+        tmp_path, "dark", darks.astype("u2"), settings=(cells << 8 | stages << 12).tolist()
+    )
+    np.save(tmp_path / "gain.npy", GAIN)
+    calibrate(PHOTON_EV, [master], gain=[tmp_path / "gain.npy"], out=tmp_path / "a.npz")
+    words = crystals[1] + (70 * cells[:4, None, None]).astype("u2")
+    master = DETECTOR.write(tmp_path, "run", words, settings=(cells[:4] << 8).tolist())
+    options = ["--geom", "a.geom", "--cell", "a.cell", "--calibration", "a.npz", "--json"]
+    output = subprocess.check_output(
+        [sys.executable, "-m", "beamloop", "replay", master, *options], cwd=tmp_path
+    )
+    result = json.loads(output.splitlines()[-1])
+    assert result["remote"]["indexed"] == 4 and "detector" not in " ".join(result["warnings"])
+    other = DETECTOR.write(tmp_path, "other", words)
+    with pytest.raises(InputError, match="storage cell 3, for which the calibration has no constants"):
+        prepare(Request([other], None, tmp_path / "a.geom", calibration=tmp_path / "a.npz"), tmp_path)
