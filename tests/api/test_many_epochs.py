@@ -1,14 +1,18 @@
 """A shift that a program steers: lists are whole when asked for, and short by default."""
 
+import asyncio
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from playwright.sync_api import expect
 
 import beamloop
+from beamloop.api import epoch_lists
 from beamloop.api.result_index import ResultIndex
+from beamloop.ledger.publishing.published import result_key
 from beamloop.model.trials import command_id, passing_epochs
 from tests.api.shift import ShiftBeamline
 from tests.api.support import make_result
@@ -33,9 +37,11 @@ def test_the_stays_of_a_trial_are_known_without_reading_the_other_epochs():
     index = ResultIndex()
     for version in 2, 3, 1:
         for number, cause in enumerate(causes):
-            index.take(msgspec.msgpack.encode(make_result(version, number, cause=cause)))
-    assert {n for n in index if index.passing([n])} == passing_epochs(dict(enumerate(causes))) == {1, 2, 5}
-    assert (index.numbers(2, 2), index.numbers(0, 3)) == ([5, 6], [])
+            index.take(result_key(number), msgspec.msgpack.encode(make_result(version, number, cause=cause)))
+    feed = SimpleNamespace(recent=index, head=SimpleNamespace(old_before=0))
+    passing = {n for n in index if asyncio.run(epoch_lists.passing(feed, [n]))}
+    assert passing == passing_epochs(dict(enumerate(causes))) == {1, 2, 5}
+    assert (list(index.above(2, range(5, 7))), index.above(3, range(7))) == ([5, 6], {})
 
 
 @pytest.mark.system

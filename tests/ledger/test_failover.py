@@ -2,6 +2,8 @@
 
 import asyncio
 import operator
+import sqlite3
+from contextlib import closing
 from unittest.mock import ANY
 
 import numpy as np
@@ -10,12 +12,12 @@ from msgspec.structs import replace
 
 from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind
 from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
-from beamloop.ledger.recovery.checkpoint_files import MANIFEST
 from beamloop.ledger.recovery.final_results import FinalResults
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind
 from beamloop.model.results import Coverage
 from beamloop.net.calls import Caller
+from beamloop.net.epoch_store import FILE_NAME
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -107,20 +109,29 @@ def test_late_frames_and_backfill_reach_epochs_that_are_on_disk():
     hutch.run(story)
 
 
-def damage(snapshot, prefix):
-    def flipped(data):
-        return bytes(byte ^ (place % 50 == 30) for place, byte in enumerate(data))
+def flipped(data):
+    return bytes(byte ^ (place % 50 == 10) for place, byte in enumerate(data))
 
-    return {name: flipped(data) if name.startswith(prefix) else data for name, data in snapshot.items()}
+
+def damage(snapshot, table, statement="UPDATE rows SET value = flipped(value)"):
+    """Damage the rows of the epoch store's tables whose names begin so."""
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.deserialize(snapshot[FILE_NAME])
+        database.create_function("flipped", 1, flipped)
+        assert database.execute(f"{statement} WHERE name LIKE '{table}%'").rowcount
+        database.commit()
+        return snapshot | {FILE_NAME: database.serialize()}
 
 
 DISKS = {
     "empty": lambda old, now: {},
     "old": lambda old, now: old,
-    "damaged manifest": lambda old, now: damage(now, MANIFEST),
-    "damaged books": lambda old, now: damage(now, "book"),
+    "damaged file": lambda old, now: now | {FILE_NAME: flipped(now[FILE_NAME])},
+    "damaged manifest": lambda old, now: damage(now, "manifest"),
+    "damaged entries": lambda old, now: damage(now, "entries"),
+    "damaged evidence": lambda old, now: damage(now, "centre evidence"),
     "damaged pages": lambda old, now: damage(now, "pages"),
-    "pages gone": lambda old, now: {name: now[name] for name in now if not name.startswith("pages")},
+    "pages gone": lambda old, now: damage(now, "pages", "DELETE FROM rows"),
 }
 
 

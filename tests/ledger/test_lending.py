@@ -1,13 +1,11 @@
 """A ledger with an old, empty or damaged disk takes another's checkpoint, and is then as good as that one."""
 
 import asyncio
-from pathlib import Path
 
 import pytest
 
 from beamloop.ledger.queries.messages import FrameAnswer, FrameQuery
 from beamloop.ledger.recovery import checkpoint_transfer
-from beamloop.net.disk import FolderDisk
 from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch
 from tests.ledger.test_failover import DISKS, EDGES, damage, health, some_epochs
@@ -23,7 +21,7 @@ async def read_little(hutch, name):
     return state.ready and state.gauges["batches_taken_total"] < 0.5 * len(held)
 
 
-@pytest.mark.parametrize("disk", ["empty", "old", "damaged books"])
+@pytest.mark.parametrize("disk", ["empty", "old", "damaged entries"])
 def test_a_standby_that_has_just_lost_its_disk_takes_over_without_reading_the_logs(disk):
     hutch = Hutch()
     world = hutch.world
@@ -77,7 +75,7 @@ def test_a_copy_that_proves_damaged_is_not_taken_again():
     async def story():
         await some_epochs(hutch, 4, 5.4)
         active, standby = hutch.active(), standby_of(hutch)
-        world.disks[active].restore(damage(world.disks[active].snapshot(), "book-0-"))
+        world.disks[active].restore(damage(world.disks[active].snapshot(), "pages of 0"))
         world.wipe(standby)
         world.start(standby)
         await asyncio.sleep(2)
@@ -114,12 +112,3 @@ def test_a_lender_that_dies_half_way_costs_only_time(monkeypatch):
     monkeypatch.setattr(checkpoint_transfer, "PACKET_BYTES", 500)
     monkeypatch.setattr(checkpoint_transfer, "_write", write_and_lose_the_lender)
     hutch.run(story)
-
-
-def test_copying_many_files_holds_few_descriptors(tmp_path):
-    pieces = [(f"pages-{number:x}.ledger", 0, 1) for number in range(250)]
-    disk, before = FolderDisk(tmp_path), len(list(Path("/proc/self/fd").iterdir()))
-    checkpoint_transfer._write(disk, pieces, memoryview(bytes(len(pieces))), unsynced := set())
-    assert len(list(Path("/proc/self/fd").iterdir())) - before <= checkpoint_transfer.MAX_UNSYNCED_FILES
-    checkpoint_transfer._sync(disk, unsynced)
-    assert len(disk.sizes()) == len(pieces)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from beamloop.adapters.logged_results import LoggedResults
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.file import read_cluster
 from beamloop.config.members import MemberList
@@ -48,6 +49,7 @@ class Snapshot(NamedTuple):
     # The hutch is stopped, or started without the archive. Only the archive can tell that from a backup.
     may_be_backup: bool = False
     was_restarted: bool = False  # The whole hutch was, at some time. Only then can there be another past.
+    logged: LoggedResults | None = None  # Later snapshots go on with it.
 
     @property
     def holders(self) -> list[Node]:
@@ -95,7 +97,7 @@ async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snap
     with closing(open_store(host, cluster)) as store:
         while due and not met(snapshot) and host.now() < deadline_s:
             await asyncio.sleep(0.2)
-            snapshot = _decoded(host, cluster, await _scan(host, store))._replace(due=due)
+            snapshot = (await _read(host, cluster, store, snapshot.logged))._replace(due=due)
     return snapshot
 
 
@@ -104,7 +106,7 @@ async def newest(snapshot: Snapshot) -> Snapshot:
     if not snapshot.due:
         return snapshot
     with closing(open_store(snapshot.host, snapshot.cluster)) as store:
-        return _decoded(snapshot.host, snapshot.cluster, await _scan(snapshot.host, store))
+        return await _read(snapshot.host, snapshot.cluster, store, snapshot.logged)
 
 
 async def forgotten_archives(snapshot: Snapshot) -> list[str]:
@@ -146,7 +148,7 @@ async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:
         )
 
     with closing(open_store(host, cluster)) as store:
-        first = _decoded(host, cluster, await _scan(host, store))
+        first = await _read(host, cluster, store, None)
     return await caught_up(first._replace(due=first.map.watermark), published)
 
 
@@ -178,7 +180,17 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(of_the_map(writes), None)
         snapshot = snapshot._replace(silent=frozenset(silent))
-    return snapshot._replace(may_be_backup=True)
+    return await _with_old_results(snapshot._replace(may_be_backup=True), None)
+
+
+async def _read(host: Host, cluster: Cluster, store: Store, logged: LoggedResults | None) -> Snapshot:
+    return await _with_old_results(_decoded(host, cluster, await _scan(host, store)), logged)
+
+
+async def _with_old_results(snapshot: Snapshot, logged: LoggedResults | None) -> Snapshot:
+    logged, edges = logged or LoggedResults(), snapshot.cluster.nodes("edge")
+    results = await logged.added_to(snapshot.results, snapshot.map, snapshot.host, edges)
+    return snapshot._replace(results=results, logged=logged)
 
 
 async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S) -> dict[str, bytes]:

@@ -7,12 +7,13 @@ from typing import Annotated
 import msgspec
 from fastapi import Query, Response
 
+from beamloop.api import epoch_lists
 from beamloop.api.documents import Card, HitPicture, Instrument, News, Point, Stretch
-from beamloop.api.history import history
+from beamloop.api.history import history, moments_of
 from beamloop.api.hits import Hits
 from beamloop.api.live.viewer import LiveViewer
 from beamloop.api.recent import Recent
-from beamloop.api.routes import Count, Number, compared, known_epoch
+from beamloop.api.routes import Before, Count, Number, compared, known_epoch
 from beamloop.api.schema import Routes, as_json, as_json_list
 from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
@@ -55,15 +56,17 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances))
 
     @routes.get("/cards", list[Card])
-    async def cards(last: Count = 0, since: Count = 0) -> Response:
-        """The steady epochs whose version is above `since`, with their verdicts in words. See /epochs for `last`."""
+    async def cards(last: Count = 0, since: Count = 0, before: Before = None) -> Response:
+        """The steady epochs' results, with their verdicts in words. See /epochs for the parameters."""
 
-        async def card_of(encoded: bytes) -> Card:
-            return await card(result := decode_result(encoded), result.epoch in passing)
+        async def cards_of(piece: dict[int, bytes]) -> list[Card]:
+            results = [result for result in map(decode_result, piece.values()) if result.kind == "steady"]
+            passing = await epoch_lists.passing(feed, [result.epoch for result in results])
+            return [await card(result, result.epoch in passing) for result in results]
 
-        results = await feed.epochs()
-        passing = results.passing(numbers := results.numbers(last, since, steady=True))
-        return await as_json_list([results.encoded(n) for n in numbers], card_of)
+        return await as_json_list(
+            await cards_of(piece) async for piece in epoch_lists.listed(feed, last, since, before)
+        )
 
     @routes.get("/cards/{n}/against/{other}", Card)
     async def card_against(n: Number, other: Number) -> Response:
@@ -73,15 +76,17 @@ def add_display_routes(routes: Routes, services: Services) -> None:
     @routes.get("/timeline", list[Stretch])
     async def recent_seconds(seconds: Annotated[int, Query(ge=1, le=3600)] = 300) -> Response:
         """Coverage, hit rate and yield for each of the last seconds of beam."""
-        return as_json(timeline(await feed.epochs(), feed.windows, cluster.detector.rate_hz, seconds))
+        results = await epoch_lists.of_the_last_seconds(feed, seconds, rate_hz := cluster.detector.rate_hz)
+        return as_json(timeline(results, results.windows, rate_hz, seconds))
 
     @routes.get("/history", list[Point])
     async def rates_by_the_clock(from_unix_s: UnixTime, to_unix_s: UnixTime) -> Response:
         """Hit rate and yield between two clock times: each second of up to 15 minutes, and samples of more."""
         if to_unix_s < from_unix_s:
             raise InputError("to_unix_s lies before from_unix_s. Give the earlier time first.")
-        results, rate_hz = await feed.epochs(), cluster.detector.rate_hz
-        return as_json(history(results, feed.window_page, rate_hz, from_unix_s, to_unix_s, results.starts))
+        results = await epoch_lists.begun_at(feed, moments_of(from_unix_s, to_unix_s))
+        rate_hz, starts = cluster.detector.rate_hz, results.starts()
+        return as_json(history(results, results.window_page, rate_hz, from_unix_s, to_unix_s, starts))
 
 
 def add_insight_routes(routes: Routes, services: Services, live: LiveViewer) -> None:

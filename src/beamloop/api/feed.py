@@ -9,17 +9,21 @@ it says so and shows nothing.
 
 import asyncio
 import math
-from contextlib import aclosing, suppress
+from collections.abc import Iterable
+from contextlib import aclosing, closing, suppress
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.held import Held
 from beamloop.api.later_fields import with_later_fields
+from beamloop.api.old_epochs import OldEpochs
 from beamloop.api.result_index import ResultIndex
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger.publishing.age_bound import AgeBound
-from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, RESULTS_PREFIX, WINDOWS_A_KEY, Published
+from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, Head, decode_head, epoch_of
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 
@@ -35,8 +39,12 @@ class Feed:
         self._host = host
         self._store = store
         self._alone = alone
-        self._copy = Published()  # Of the head and the windows.
-        self._results = ResultIndex()
+        self.recent = ResultIndex()  # What the store holds. Await `current` first.
+        self.old = OldEpochs(host, lambda: self.ledger_address)
+        self._head: Head | None = None
+        self._was_broken = (
+            False  # The watch has begun again since the last head, so it may have missed removals.
+        )
         self._unshown: dict[str, bytes | None] = {}
         self._held = Held()
         self._held_as_stored = b""
@@ -46,13 +54,14 @@ class Feed:
         self._read_head = Coalescer(self._read_head_now)
 
     async def run(self) -> NoReturn:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._read_head.run())
-            tasks.create_task(self._follow())
-            while True:
-                with suppress(Unreachable):
-                    await self._read_head()
-                await asyncio.sleep(READ_EVERY_S)
+        with closing(self.old):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._read_head.run())
+                tasks.create_task(self._follow())
+                while True:
+                    with suppress(Unreachable):
+                        await self._read_head()
+                    await asyncio.sleep(READ_EVERY_S)
 
     def held(self) -> Result | None:
         """Only for a viewer whom this process has already given `current()`, with nothing in between."""
@@ -85,54 +94,67 @@ class Feed:
                         "There are no results yet. They need a ledger, and a detector that has been armed."
                     )
                     await self._changed.wait()
+                self.recent.current = result
                 return result
         raise Unreachable(trouble)
 
     async def epochs(self) -> ResultIndex:
-        """Every epoch's result. It is of one instant until the caller's next await."""
-        self._results.current = await self.current()
-        return self._results
+        """The recent epochs' results. They are of one instant until the caller's next await."""
+        await self.current()
+        return self.recent
 
     async def epoch(self, number: int) -> Result | None:
-        return (await self.epochs()).get(number)
+        await self.current()
+        return (await self.some([number])).get(number)
+
+    async def some(self, numbers: Iterable[int]) -> ResultIndex:
+        """The results and windows of those of these epochs that there are. Await `current` first."""
+        found, lacking = ResultIndex(), list(numbers)
+        while lacking:
+            old = [number for number in lacking if number < self.head.old_before]
+            absent = set(self.old.copy_to(found, old))
+            for number in lacking:
+                if number not in absent:
+                    found.take_from(self.recent, number)
+            if lacking := [number for number in old if number in absent]:
+                await self.old.fetch(lacking)
+        found.current = held if (held := self.held()) and held.epoch in found else None
+        return found
 
     def whole(self, result: Result, stored: bytes = b"") -> object:
         """What to encode for viewers: the result, with any fields that a later build has stored in it."""
-        return with_later_fields(result, stored, self._results.stored(result.epoch), self._held_as_stored)
+        newest = self.recent.stored(result.epoch) or self.old.kept.stored(result.epoch)
+        return with_later_fields(result, stored, newest, self._held_as_stored)
 
     def windows(self, number: int, last: int | None = None) -> list[Window]:
-        """Await that epoch's result first. With `last`, only the pages that hold so many are read."""
-        if last is None:
-            return self._copy.windows(number)
-        pages = sorted(self._copy.window_pages.get(number, ()))[-2 - last // WINDOWS_A_KEY :]
-        return [window for page in pages for window in self.window_page(number, page)]
+        """Of a recent epoch. Await its result first. With `last`, only the pages that hold so many are read."""
+        return self.recent.windows(number, last)
 
-    def window_page(self, number: int, page: int) -> list[Window]:
-        return self._copy.window_page(number, page)
+    @property
+    def head(self) -> Head:
+        if self._head is None:
+            raise Unreachable("No ledger has published a result yet.")
+        return self._head
 
     @property
     def experiment(self) -> str:
-        if self._copy.head is None:
+        if self._head is None:
             raise Unreachable(
                 "This API process has no result yet, so it cannot tell which experiment it serves."
             )
-        return self._copy.head.current.experiment
+        return self._head.current.experiment
 
     @property
     def ledger_address(self) -> str:
-        if self._copy.head is None:
-            raise Unreachable("No ledger has published a result yet.")
-        return self._copy.head.ledger
+        return self.head.ledger
 
     async def _read_head_now(self) -> int:
         started_s, held = self._host.now(), self._held.result
-        found = Published()
-        if entry := await self._store.get(HEAD_KEY):
-            found.apply(HEAD_KEY, entry)
-        version = found.head.version if found.head else -1
+        entry = await self._store.get(HEAD_KEY)
+        version = decode_head(entry).version if entry else -1
         if held and version < held.version:
             raise Unreachable("The control store has lost results, and the ledger has not yet put them back.")
-        if found.head:  # A store that has lost its head does not show which results have yet to land.
+        if entry:  # A store that has lost its head does not show which results have yet to land.
             self._bound.read(version, started_s)
         self._confirmed_s = self._host.now()
         return version
@@ -145,18 +167,34 @@ class Feed:
     def _apply(self, update: Update) -> None:
         # A restored store has no head until a ledger has put back all that it lost.
         self._unshown |= update.entries
-        if update.entries.get(HEAD_KEY) is None:
+        self._was_broken |= update.whole
+        if not (stored_head := update.entries.get(HEAD_KEY)):
             return
-        before, entries, self._unshown = self._copy.head, self._unshown, {}
+        before, head, entries, self._unshown = self._head, decode_head(stored_head), self._unshown, {}
+        if self._was_broken:
+            self._was_broken = False
+            self.recent.forget_before(head.old_before)
+            self.old.outdate_all()
+        if (
+            before
+            and before.old_before > head.old_before
+            and before.current.experiment == head.current.experiment
+        ):
+            head = replace(
+                head, old_before=before.old_before, old_version=before.old_version
+            )  # A rolled-back store.
+        self._head = head
+        del entries[HEAD_KEY]
         for key, value in entries.items():
-            if value is not None and key.startswith(RESULTS_PREFIX):
-                self._results.take(value)
-            elif value is not None:
-                self._copy.apply(key, value)
-        if (head := self._copy.head) is None or (before and before.version == head.version):
+            if value is None:
+                self.recent.remove(key)
+                self.old.outdate(epoch_of(key))
+            else:
+                self.recent.take(key, value)
+        if before and before.version == head.version:
             return
         as_of_s = self._bound.computed_after_s(head.version)
         if as_of_s is not None and self._held.accept(head.current, as_of_s):
-            self._held_as_stored = self._results.stored(head.current.epoch)
+            self._held_as_stored = self.recent.stored(head.current.epoch)
             self._changed.set()
             self._changed.clear()

@@ -23,6 +23,13 @@ def starts_of(result: Result) -> list[Start]:
     return [(unix_s, result.epoch, frame) for frame, unix_s in result.frame_times if result.kind == "steady"]
 
 
+def moments_of(from_unix_s: float, to_unix_s: float) -> list[float]:
+    """The clock times at which a span is looked at."""
+    span_s = to_unix_s - from_unix_s
+    looks = int(2 * span_s) + 1 if span_s <= EVERY_SECOND_WITHIN_S else LOOKS
+    return [from_unix_s + span_s * look / looks for look in range(looks + 1)]
+
+
 def history(
     results: Mapping[int, Result],
     page_of: PageOf,
@@ -35,10 +42,10 @@ def history(
     if starts is None:
         starts = sorted(start for result in results.values() for start in starts_of(result))
     result_of = cache(results.__getitem__)
-    span_s = to_unix_s - from_unix_s
-    each_second = span_s <= EVERY_SECOND_WITHIN_S
-    looks = int(2 * span_s) + 1 if each_second else LOOKS
-    moments = [from_unix_s + span_s * look / looks for look in range(looks + 1)]
+    each_second, moments = (
+        to_unix_s - from_unix_s <= EVERY_SECOND_WITHIN_S,
+        moments_of(from_unix_s, to_unix_s),
+    )
     points = []
     for number, page in dict.fromkeys(_pages_at(result_of, starts, moments, Grid.at(rate_hz))):
         windows = page_of(number, page)

@@ -11,6 +11,7 @@ from fastapi import HTTPException, Path, Query, Request, Response
 
 from beamloop.api.agent_record import read_head
 from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, NodeReport, Sequel
+from beamloop.api.epoch_lists import listed
 from beamloop.api.guard import decoded_body
 from beamloop.api.schema import Routes, as_json, as_json_list
 from beamloop.api.sequel import sequel
@@ -33,6 +34,7 @@ log = logging.getLogger(__name__)
 Number = Annotated[int, Path(ge=0, lt=1 << 63)]
 Count = Annotated[int, Query(ge=0, lt=1 << 63)]
 
+Before = Annotated[int | None, Query(ge=0, lt=1 << 63)]
 STORE_WITHIN_S = 1.0
 STATUS_OF_REPLY = {"accepted": 200, "rejected": 409, "unknown": 503}
 ANOTHER_EXPERIMENT = (
@@ -70,14 +72,15 @@ def add_result_routes(routes: Routes, services: Services) -> None:
         return await services.broadcast.open()
 
     @routes.get("/epochs", list[Result])
-    async def epochs(last: Count = 0, since: Count = 0) -> Response:
-        """Every epoch's result, oldest first; or only the `last` ones, or those of a version above `since`."""
+    async def epochs(last: Count = 0, since: Count = 0, before: Before = None) -> Response:
+        """Every epoch's result, oldest first; or only the `last` ones, or those of a version above `since`.
 
-        async def result_of(encoded: bytes) -> object:
-            return feed.whole(decode_result(encoded), encoded)
-
-        results = await feed.epochs()
-        return await as_json_list([results.encoded(n) for n in results.numbers(last, since)], result_of)
+        To read a long experiment in pages, give `last`, and as `before` the first epoch of the page that you have.
+        """
+        return await as_json_list(
+            [feed.whole(decode_result(encoded), encoded) for encoded in piece.values()]
+            async for piece in listed(feed, last, since, before)
+        )
 
     @routes.get("/epochs/{n}", Result)
     async def epoch(n: Number) -> Response:
@@ -88,7 +91,7 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     async def windows(n: Number) -> Response:
         """Each tier's coverage for every finished second of the epoch."""
         await known_epoch(services, n)
-        return as_json(feed.windows(n))
+        return as_json((await feed.some([n])).windows(n))
 
     @routes.get("/epochs/{n}/against/{other}", Result)
     async def compare(n: Number, other: Number) -> Response:

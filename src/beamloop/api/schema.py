@@ -1,7 +1,7 @@
 """Joins FastAPI to msgspec, so that one definition of each document serves the code and /openapi.json."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -11,28 +11,29 @@ from fastapi.responses import StreamingResponse
 from beamloop.api.documents import Problem
 
 _REFERENCE = "#/components/schemas/{name}"
-ITEMS_AT_ONCE = 200  # A few milliseconds.
 
 
 def as_json(value: object, status: int = 200) -> Response:
     return Response(msgspec.json.encode(value), status, media_type="application/json")
 
 
-async def as_json_list(sources: Sequence[bytes], item_of: Callable[[bytes], Awaitable[object]]) -> Response:
-    """The list of each source's item. A long one is made and sent in pieces, so that other viewers do not wait."""
+async def as_json_list(pieces: AsyncIterator[Sequence[object]]) -> Response:
+    """One list of the pieces' items. A long one is made and sent in pieces, so that other viewers do not wait."""
+    first, second = await anext(pieces, ()), await anext(pieces, None)
+    if second is None:
+        return as_json(first)
 
-    async def piece(first: int) -> bytes:
-        return msgspec.json.encode([await item_of(it) for it in sources[first : first + ITEMS_AT_ONCE]])
-
-    async def pieces() -> AsyncIterator[bytes]:
-        for first in range(0, len(sources), ITEMS_AT_ONCE):
-            yield (b"," if first else b"[") + (await piece(first))[1:-1]
+    async def parts() -> AsyncIterator[bytes]:
+        yield (start := msgspec.json.encode([*first, *second])[:-1])
+        has_items = start != b"["
+        async for items in pieces:
+            if items:
+                yield b"," * has_items + msgspec.json.encode(items)[1:-1]
+                has_items = True
             await asyncio.sleep(0)
         yield b"]"
 
-    if len(sources) <= ITEMS_AT_ONCE:
-        return Response(await piece(0), media_type="application/json")
-    return StreamingResponse(pieces(), media_type="application/json")
+    return StreamingResponse(parts(), media_type="application/json")
 
 
 def problem(status: int, detail: str) -> Response:

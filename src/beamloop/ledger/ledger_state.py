@@ -9,7 +9,6 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
-from beamloop.ledger.counting.epoch_entries import SavedEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
@@ -19,25 +18,32 @@ from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.publishing.advice_shown import AdviceShown
+from beamloop.ledger.publishing.old_results import OldResults
 from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.net.epoch_store import EpochStore
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 
 UNKNOWN_AGE_S = 86_400.0
+DATED_BY_EPOCHS = 500  # If so many in a row lack frames, the age is unknown.
 PLAUSIBLE_AHEAD_S = 10.0  # No frame is this far ahead of a counter that was read lately.
 READ_LATELY_S = 5.0
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
 class LedgerState:
-    def __init__(self, host: Host, cluster: Cluster, reader: FrameClassifier) -> None:
+    def __init__(
+        self, host: Host, cluster: Cluster, reader: FrameClassifier, store: EpochStore | None = None
+    ) -> None:
+        store = store or EpochStore()
         self.map = EpochMap(cluster.detector.rate_hz)
         reader.geometries = self.map.geometries
         self.clock = CaptureClock()
-        self.join = join = EpochJoin(Grid.at(cluster.detector.rate_hz), reader)
+        self.join = join = EpochJoin(Grid.at(cluster.detector.rate_hz), reader, store)
+        self.old_results = OldResults(store, self.map)
         self.judge = Judge(
             join, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
         )
@@ -58,20 +64,19 @@ class LedgerState:
         self._host = host
         self._window_s = cluster.detector.resend_window_s
 
-    def restore(self, progress: Progress, entries_by_epoch: dict[int, tuple[SavedEntries, bytes]]) -> None:
+    def restore(self, progress: Progress) -> None:
+        """Call it once the store is open."""
         self.reports.accepted = progress.counted
         self.join.aside = progress.strays or self.join.aside
-        for saved, judged in entries_by_epoch.values():
-            self.judge.restore(self.join.restore(saved), judged)
+        self.join.restore()
+        self.judge.restore()
         self.join.expire(progress.expired)
         self.join.expire_pixels(progress.pixels_expired)
 
     def apply_map(self, epochs: list[Epoch]) -> None:
         """For `EpochMap.follow`."""
         self.join.apply_map(epochs, mark := self.map.watermark)
-        for number, spans in self.map.left_out.items():
-            self.join.entries_by_epoch[number].left_out = spans
-        self.join.columns.outdate(self.map.left_out)
+        self.join.leave_out(self.map.left_out)
         if mark:
             self.clock.hear(mark, self._host.now())
 
@@ -87,6 +92,8 @@ class LedgerState:
             self.join.expire(self.join.expired)
         changes = self.judge.note(self.join.fold())
         self.unsaved.update(changes)
+        for number in changes:
+            self.join.entries_by_epoch.make_recent(number)
         if self.on_change:
             self.on_change(changes)
 
@@ -113,7 +120,7 @@ class LedgerState:
 
         An epoch without any is as fresh as the last.
         """
-        for number in range(epoch, -1, -1):
+        for number in range(epoch, max(epoch - DATED_BY_EPOCHS, -1), -1):
             if (epoch_entries := self.join.entries_by_epoch[number]).full_until:
                 age_s = self.clock.age_s(epoch_entries.epoch.run, epoch_entries.full_until, self._host.now())
                 return round(min(age_s, UNKNOWN_AGE_S), 4)
@@ -134,6 +141,7 @@ class LedgerState:
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)
         self.join.take_lot(lot)
+        self.old_results.take(lot.records)
         for note in self.for_viewers:
             note(lot)
         self.lanes.note(lot.records)

@@ -10,7 +10,6 @@ import gc
 import logging
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing, nullcontext, suppress
 from functools import cache, partial
-from operator import attrgetter
 from typing import NoReturn
 
 import msgspec
@@ -28,6 +27,7 @@ from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger.advisor import Advisor
 from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.counting import lane_watch
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.expiry import keep_expiring
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
@@ -38,22 +38,21 @@ from beamloop.ledger.indexing.stored_hits import StoredHits
 from beamloop.ledger.ingest.loss_rescan import LossRescan
 from beamloop.ledger.ingest.losses import watch_for_losses
 from beamloop.ledger.judging import hutch_sample, verdict_state
-from beamloop.ledger.judging.best_setting import AT_ONCE_EPOCHS
 from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.publishing import published
+from beamloop.ledger.publishing import old_results, published
 from beamloop.ledger.publishing.ledger_leader import LedgerLeader
 from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
 from beamloop.ledger.quality.service import QualityService
 from beamloop.ledger.queries.glimpses import Glimpses
 from beamloop.ledger.queries.live_frames import LiveFrames
+from beamloop.ledger.queries.old_epochs import answer_on_old_epochs
 from beamloop.ledger.queries.query_server import QueryServer
 from beamloop.ledger.queries.summary import data_set_so_far
 from beamloop.ledger.recovery.catch_up import CatchUp
-from beamloop.ledger.recovery.checkpoint_files import CheckpointFiles
 from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
-from beamloop.ledger.recovery.checkpointer import Checkpointer, Overtaken
+from beamloop.ledger.recovery.checkpointer import FORMAT, Checkpointer, Overtaken
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
@@ -62,6 +61,7 @@ from beamloop.model.tags import Tagging
 from beamloop.net.background import Background
 from beamloop.net.calls import Router
 from beamloop.net.centre_reports import CentreReports
+from beamloop.net.epoch_store import EpochStore
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.net.large_packets import LargePacketWatch
@@ -82,9 +82,6 @@ READ_BEAT_EVERY_S = 0.04
 WATCH_INDEXING_EVERY_S = 0.5
 REST_EVERY_S = 0.5
 PREPARE_EVERY_S = 2.0
-FREEZE_EVERY_EPOCHS = 500
-
-_CONFLICTS = attrgetter("findings.conflicts")
 
 
 async def run(
@@ -103,32 +100,30 @@ async def run(
     # Stand-ins for the files or the indexer come with made-up peaks, on which there is nothing to advise.
     advises = not (geometry or cell or engine)
     await host.offload(_warm_up, cluster.detector)
-    checkpoint_files, high_water = CheckpointFiles(host.disk, reader.meaning), PublishedHighWater()
+    high_water, is_damaged = PublishedHighWater(), False
     lending = CheckpointTransfer(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
         closing(open_store(host, cluster)) as store,
         closing(LogClient(host, cluster.nodes("edge"))) as edges,
     ):
         while True:
-            try:
-                await Ledger(
-                    host,
-                    cluster,
-                    node,
-                    reader,
-                    store,
-                    edges,
-                    checkpoint_files,
-                    lending,
-                    high_water,
-                    open_engine,
-                ).run(advises=advises)
-            except* Overtaken:
-                checkpoint_files = CheckpointFiles(host.disk, reader.meaning)
-            except* Corrupt as errors:
-                log.error("starting again without the checkpoint: %r", errors.exceptions)
-                # A save may still be under way in its thread, so the old shelf is not used again.
-                checkpoint_files = CheckpointFiles(host.disk, reader.meaning, restorable=False)
+            with closing(EpochStore(host.disk, f"{FORMAT} {reader.meaning}")) as epochs:
+                if is_damaged:
+                    await host.offload(epochs.erase)
+                ledger = Ledger(
+                    host, cluster, node, reader, store, edges, epochs, lending, high_water, open_engine
+                )
+                try:
+                    await ledger.run(advises=advises)
+                except* Overtaken:
+                    is_damaged = False
+                except* Corrupt as errors:
+                    log.error("starting again without the checkpoint: %r", errors.exceptions)
+                    is_damaged = True
+
+
+def _conflicts(epoch_entries: EpochEntries) -> int:
+    return epoch_entries.findings.conflicts
 
 
 def _others(cluster: Cluster, node: Node) -> list[str]:
@@ -169,7 +164,7 @@ class Ledger:
         reader: FrameClassifier,
         store: Store,
         edge_log: LogClient,
-        checkpoint_files: CheckpointFiles,
+        epochs: EpochStore,
         lending: CheckpointTransfer,
         high_water: PublishedHighWater,
         open_engine: OpenEngine,
@@ -181,9 +176,14 @@ class Ledger:
         self._store = store
         self._edge_log = edge_log
         self._high_water = high_water
-        self._ledger_state = ledger_state = LedgerState(host, cluster, reader)
+        self._ledger_state = ledger_state = LedgerState(host, cluster, reader, epochs)
+        high_water.old_value, ledger_state.old_results.on_take = (
+            ledger_state.old_results.value,
+            high_water.note_old,
+        )
+        ledger_state.join.columns.of(_conflicts)
         self._survey = LossRescan(host, cluster.nodes("edge"), ledger_state)
-        self._keeper = Checkpointer(host, checkpoint_files, lending, ledger_state)
+        self._keeper = Checkpointer(host, lending, ledger_state, high_water)
         self._quality = QualityService(host, cluster, ledger_state, lambda: tenure.active)
         self._dispatcher = Dispatcher(
             host,
@@ -227,6 +227,7 @@ class Ledger:
         hear_members(router, host)
         CentreReports(host).register(router)
         self._query_server.register(router)
+        answer_on_old_epochs(router, ledger_state.old_results, lambda: self._tenure.active)
         self._glimpses.register(router)
         self._live.register(router)
         self._completeness.register(router)
@@ -332,13 +333,9 @@ class Ledger:
         """A standby watches too, so that the alarm outlasts a failover."""
         while True:
             await asyncio.sleep(WATCH_INDEXING_EVERY_S)
-            entries_by_epoch, review = (
-                self._ledger_state.join.entries_by_epoch,
-                self._ledger_state.judge.review,
-            )
-            self._indexing.look(
-                (entries_by_epoch[n] for n in (*review.samples, *review.resting)), self._host.now()
-            )
+            recent, review = self._ledger_state.join.entries_by_epoch.recent, self._ledger_state.judge.review
+            unfinished = (number for number in recent if number in review.samples or number in review.resting)
+            self._indexing.look(map(recent.__getitem__, unfinished), self._host.now())
 
     async def _keep_watching_lanes(self) -> NoReturn:
         """A standby watches too, since the active ledger may die with the lane."""
@@ -356,22 +353,13 @@ class Ledger:
 
     async def _keep_prepared(self) -> NoReturn:
         """Read each epoch of a long shift as it goes by, so that no takeover or first viewer has to read them all."""
-        join, judge, frozen = self._ledger_state.join, self._ledger_state.judge, 0
-        try:
-            while True:
-                await asyncio.sleep(PREPARE_EVERY_S)
-                if len(join.entries_by_epoch) >= frozen + FREEZE_EVERY_EPOCHS:
-                    # Or each full collection would walk every epoch's objects, and stall results.
-                    frozen = len(join.entries_by_epoch)
-                    gc.collect()
-                    gc.freeze()
-                if len(join.entries_by_epoch) > AT_ONCE_EPOCHS and not join.unread:
-                    self._ledger_state.fold()
-                    data_set_so_far(join.entries_by_epoch[-1], join, judge, self._ledger_state.instrument)
-                    await judge.best.prepare(join.entries_by_epoch[-1])
-        finally:
-            if frozen:  # A ledger that starts again must be able to free these entries.
-                gc.unfreeze()
+        join, judge = self._ledger_state.join, self._ledger_state.judge
+        while True:
+            await asyncio.sleep(PREPARE_EVERY_S)
+            if len(join.entries_by_epoch) > old_results.RECENT_EPOCHS and not join.unread:
+                self._ledger_state.fold()
+                data_set_so_far(join.entries_by_epoch[-1], join, judge, self._ledger_state.instrument)
+                await judge.best.prepare(join.entries_by_epoch[-1])
 
     def _frames_to_beat(self, counted: int) -> int | None:
         """What another ledger's checkpoint must hold for this one to start again from it. None if it is up to date."""
@@ -380,9 +368,14 @@ class Ledger:
         if not self._history.reading:
             return None
         # Two that read side by side must not take the lease from each other.
-        results = map(self._high_water.result, range(self._high_water.newest_epoch + 1))
-        published = sum(result.edge.coverage.included for result in results if result)
-        return int(0.9 * published) if 2 * counted < published else None
+        values, old = self._high_water.values, self._ledger_state.old_results
+        results = (
+            published.decode_result(values[key]) for key in values if key.startswith(published.RESULTS_PREFIX)
+        )
+        shown = old.included + sum(
+            result.edge.coverage.included for result in results if result.epoch not in old
+        )
+        return int(0.9 * shown) if 2 * counted < shown else None
 
     def _fitness(self) -> Fitness:
         ledger_state = self._ledger_state
@@ -394,7 +387,7 @@ class Ledger:
 
     def _health(self) -> Health:
         ledger_state, join = self._ledger_state, self._ledger_state.join
-        down, conflicts = ledger_state.following.down(), int(join.columns.of(_CONFLICTS).sum())
+        down, conflicts = ledger_state.following.down(), int(join.columns.of(_conflicts).sum())
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
             self._tenure.active and ledger_state.lanes.alarm(),
@@ -417,6 +410,7 @@ class Ledger:
             "batches_taken_total": ledger_state.batches_taken,
             "history_batches_left": len(ledger_state.following.deferred),
             "epochs_total": len(join.entries_by_epoch),
+            "epochs_in_memory": len(join.entries_by_epoch.recent),
             "waiting_bytes": join.waiting_bytes,
             "resident_bytes": join.pages.resident_bytes,
             "indexing_stalled_s": self._indexing.stalled_s(now),

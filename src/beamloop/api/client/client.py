@@ -130,9 +130,10 @@ class Client:
         """The latest result of one epoch."""
         return self.get(f"epochs/{number}", Result)
 
-    def epochs(self, last: int | None = None) -> list[Result]:
-        """The latest results of all epochs, or of the `last` ones, oldest first."""
-        return self.get("epochs" if last is None else f"epochs?last={last}", list[Result])
+    def epochs(self, last: int | None = None, before: int | None = None) -> list[Result]:
+        """The latest results of all epochs, or of the `last` ones, oldest first. `before` is an epoch to end below."""
+        given = {name: value for name, value in (("last", last), ("before", before)) if value is not None}
+        return self.get(f"epochs?{urlencode(given)}" if given else "epochs", list[Result])
 
     def compare(self, against: int, epoch: int) -> Result:
         """The result of `epoch`, with its verdict taken against the epoch `against`."""
@@ -331,7 +332,9 @@ class Client:
         versions = self.decision(reply).reindexed
         while True:
             with suppress(Unreachable):
-                results = [it for it in self.epochs() if it.epoch in versions]
+                end = max(versions, default=0) + 1
+                span = self.epochs(end - min(versions, default=0), before=end)
+                results = [result for result in span if result.epoch in versions]
                 done = [
                     it for it in results if it.state == "final" and it.indexing.version >= versions[it.epoch]
                 ]

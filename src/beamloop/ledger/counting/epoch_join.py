@@ -6,17 +6,17 @@ Rows that the map does not hold never keep out those that it does: see `aside`.
 """
 
 import sys
-from bisect import bisect_right, insort
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
 from beamloop.errors import Corrupt
 from beamloop.ledger.counting import kernels, plots
+from beamloop.ledger.counting.all_epochs import AllEpochs
 from beamloop.ledger.counting.batch_group import BatchGroup
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.columns import Columns
-from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedEntries
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, may_be_dark
 from beamloop.ledger.counting.page_cache import MAX_UNSAVED_BYTES, PLOTS_PAGE, PageCache
@@ -25,6 +25,7 @@ from beamloop.ledger.counting.strays import Strays
 from beamloop.ledger.indexing.vectors import RecentVectors
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.exclusions import Spans
 from beamloop.model.records import (
     FRAME_KINDS,
     Author,
@@ -35,6 +36,7 @@ from beamloop.model.records import (
     Table,
     outcome_version,
 )
+from beamloop.net.epoch_store import EpochStore
 from beamloop.science.screening.screening import count_jet_unknown
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
@@ -49,15 +51,15 @@ Changes = dict[int, list[int]]
 
 
 class EpochJoin:
-    def __init__(self, grid: Grid, reader: FrameClassifier) -> None:
+    def __init__(self, grid: Grid, reader: FrameClassifier, store: EpochStore | None = None) -> None:
+        self.store = store = store or EpochStore()
         self.grid = grid
         self.reader = reader
         self.pages = PageCache(grid)
         self.vectors = RecentVectors()
         self.rings = RecentRings(grid.rate_hz)
-        self.entries_by_epoch: list[EpochEntries] = []  # `entries_by_epoch[n].epoch.number == n`.
-        self.by_place: list[EpochEntries] = []  # The same, in the order of their frames.
-        self.columns = Columns(self.entries_by_epoch)  # As of the last fold, or later.
+        self.entries_by_epoch = AllEpochs(store, grid, self.pages)
+        self.columns = Columns(self.entries_by_epoch, store)  # As of the last fold, or later.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.pixels_expired = Place(-1, 0)  # No sender holds the pixels of a frame before this any more.
         self.aside = Strays()
@@ -93,7 +95,25 @@ class EpochJoin:
 
     def touch(self, number: int) -> None:
         """Have the next fold report this epoch."""
+        self.entries_by_epoch.make_recent(number)
         self._touched.add(number)
+
+    def is_at_rest(self, number: int) -> bool:
+        """Whether this epoch waits for no frame and no pixels, and all of its changes have been reported."""
+        return (
+            number < self._first_awaiting_pixels
+            and not (number in self._young or number in self._touched or self.is_unread(number))
+            and not self.entries_by_epoch[number].awaited_pixels
+        )
+
+    def leave_out(self, left_out: Mapping[int, Spans]) -> None:
+        """Take in the map's stretches that are in no data set."""
+        if left_out is (known := self.entries_by_epoch.left_out):
+            return
+        self.entries_by_epoch.left_out = left_out
+        for number in [number for number, spans in left_out.items() if spans != known.get(number)]:
+            self.entries_by_epoch[number].left_out = left_out[number]
+            self.columns.outdate([number])
 
     def alarm_ahead(self, plausible: Place) -> str:
         return self.aside.alarm_ahead(self._parcels, plausible)
@@ -109,12 +129,11 @@ class EpochJoin:
             self._of_later_versions, self._revised = BatchSet(), False
         return reached
 
-    def restore(self, saved: SavedEntries) -> EpochEntries:
-        """Epochs come in order, before the map."""
-        self._add(epoch_entries := EpochEntries.restored(saved, self.grid, self.pages))
-        self._touched.add(saved.epoch.number)
-        self._young.add(saved.epoch.number)
-        return epoch_entries
+    def restore(self) -> None:
+        """Call it once the store is open, before the map comes."""
+        self.entries_by_epoch.restore()
+        self._touched.update(self.entries_by_epoch.recent)
+        self._young.update(self.entries_by_epoch.recent)
 
     def take(self, batch: BatchId, records: Records) -> None:
         self.take_lot(Lot.of(batch, records))
@@ -135,12 +154,16 @@ class EpochJoin:
         revised = set()
         for epoch in epochs:
             if epoch.number == len(self.entries_by_epoch):
-                self._add(EpochEntries(epoch, self.grid, self.pages))
+                self.entries_by_epoch.append(EpochEntries(epoch, self.grid, self.pages))
                 self._gap_filled |= bool(epoch.out_of_turn)
                 self._young.add(epoch.number)
                 if self.unread is not None:
                     self.unread.add(epoch.number)
+            elif not (epoch.superseded or self.entries_by_epoch.may_differ_from(epoch)):
+                continue
             _require_same(epoch_entries := self.entries_by_epoch[epoch.number], epoch)
+            if epoch.number not in self.entries_by_epoch.recent and epoch == epoch_entries.epoch:
+                continue
             if epoch.indexing.version > epoch_entries.epoch.indexing.version:
                 epoch_entries.revise(epoch)
                 self._note_energies(epoch_entries, np.zeros(0, np.float32))
@@ -151,7 +174,7 @@ class EpochJoin:
                 epoch_entries.epoch = epoch
             if epoch.end_frame is not None:
                 epoch_entries.capture(epoch.end_frame - epoch.first_frame)
-            self._touched.add(epoch.number)
+            self.touch(epoch.number)
         if revised:
             self.vectors.forget(revised)
             self._revised = True
@@ -160,32 +183,34 @@ class EpochJoin:
             if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
                 newest.capture(watermark.frame - newest.epoch.first_frame)
             self._frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
-            self._touched.add(newest.epoch.number)
+            self.touch(newest.epoch.number)
 
     def expire(self, place: Place) -> None:
         self.expired = max(self.expired, place)
         for epoch_entries, expired in self.young_entries(self.expired):
             if expired > epoch_entries.expired:
                 epoch_entries.expired = expired
-                self._touched.add(epoch_entries.epoch.number)
+                self.touch(epoch_entries.epoch.number)
             if epoch_entries.epoch.end_frame is not None and epoch_entries.expired == epoch_entries.captured:
                 self._young.remove(epoch_entries.epoch.number)
 
     def expire_pixels(self, place: Place) -> None:
         """Pixels of hits before this place that have not been saved count as lost from now on."""
         self.pixels_expired = place = max(self.pixels_expired, place)
-        begun = (self.by_place[index].epoch for index in range(self._index_at(*place), -1, -1))
+        epochs = self.entries_by_epoch
+        begun = (epochs.at_place(index).epoch for index in range(epochs.index_at(*place), -1, -1))
         last = next((it.number for it in begun if not it.out_of_turn), -1)
-        for epoch_entries in self.entries_by_epoch[self._first_awaiting_pixels : last + 1]:
-            epoch = epoch_entries.epoch
+        for epoch_entries in epochs.recent_from(self._first_awaiting_pixels):
+            if (epoch := epoch_entries.epoch).number > last:
+                break
             within = epoch.number == last and epoch.run == place.run
             if epoch_entries.expire_pixels(place.frame - epoch.first_frame if within else sys.maxsize):
-                self._touched.add(epoch.number)
+                self.touch(epoch.number)
         self._first_awaiting_pixels = max(last, 0)
 
     def awaits_pixels(self) -> bool:
         """Whether any hit is counted whose pixels may yet come."""
-        young = self.entries_by_epoch[self._first_awaiting_pixels :]
+        young = self.entries_by_epoch.recent_from(self._first_awaiting_pixels)
         return any(epoch_entries.awaited_pixels for epoch_entries in young)
 
     def by_epoch(self, run: int, frames: Table) -> dict[int, Table] | None:
@@ -230,7 +255,7 @@ class EpochJoin:
 
     def wrote(self, epoch_entries: EpochEntries, number: int, places: kernels.Places) -> None:
         epoch_entries.wrote(number, places)
-        self._touched.add(epoch_entries.epoch.number)
+        self.touch(epoch_entries.epoch.number)
 
     def unfolded(self) -> BatchSet:
         """The batches taken of which some row may still be waiting, in memory or for its indexing version."""
@@ -245,8 +270,7 @@ class EpochJoin:
 
     def locate(self, run: int, frame: int) -> EpochEntries | None:
         """The epoch that holds this frame for good."""
-        index = self._index_at(run, frame)
-        epoch_entries = self.by_place[index] if index >= 0 else None
+        epoch_entries = self._last_begun(run, frame)
         if (
             epoch_entries
             and epoch_entries.epoch.run == run
@@ -263,32 +287,31 @@ class EpochJoin:
                 begun = False
             elif expiry_record.is_about(self.entries_by_epoch[number].epoch):
                 begun &= self.entries_by_epoch[number].finish_numbered(first, end)
-                self._touched.add(number)
+                self.touch(number)
         return begun
 
-    def _add(self, epoch_entries: EpochEntries) -> None:
-        self.entries_by_epoch.append(epoch_entries)
-        insort(self.by_place, epoch_entries, key=lambda it: it.epoch.place)
-
-    def _index_at(self, run: int, frame: int) -> int:
-        return bisect_right(self.by_place, (run, frame), key=lambda it: it.epoch.place) - 1
+    def _last_begun(self, run: int, frame: int) -> EpochEntries | None:
+        index = self.entries_by_epoch.index_at(run, frame)
+        return self.entries_by_epoch.at_place(index) if index >= 0 else None
 
     def _stretch(self, parcel: BatchGroup, frame: int) -> EpochEntries | None:
         """A run that ended while its counter was unreadable has frames beyond its last epoch, which is open-ended."""
-        index = self._index_at(parcel.run, frame)
-        if index < 0 or (epoch := self.by_place[index].epoch).run != parcel.run or epoch.end_frame is None:
+        epoch_entries = self._last_begun(parcel.run, frame)
+        if not epoch_entries or (epoch := epoch_entries.epoch).run != parcel.run or epoch.end_frame is None:
             return None
         if not epoch.open_ended or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
             return None
-        self.by_place[index].capture(frame + 1 - epoch.first_frame)
+        epoch_entries.capture(frame + 1 - epoch.first_frame)
+        self.touch(epoch.number)
         self._young.add(epoch.number)
-        return self.by_place[index]
+        return epoch_entries
 
     def _strays_end(self, run: int, frames: kernels.Places, start: int) -> int:
         """No epoch holds the frame at `start`. Nor does one hold those after it, up to the returned place."""
-        following = self.by_place[self._index_at(run, int(frames[start])) + 1 :][:1]
-        if following and following[0].epoch.run == run:
-            return int(np.searchsorted(frames, following[0].epoch.first_frame))
+        epochs = self.entries_by_epoch
+        index = epochs.index_at(run, int(frames[start])) + 1
+        if index < len(epochs) and (following := epochs.at_place(index).epoch).run == run:
+            return int(np.searchsorted(frames, following.first_frame))
         return len(frames)
 
     def _fold_parcel(self, parcel: BatchGroup) -> None:

@@ -36,6 +36,7 @@ async def keep_expiring(
     ledger_state: LedgerState, edge_log: LogClient, active: Callable[[], bool]
 ) -> NoReturn:
     stranded = StrandedRows(edge_log)
+    ledger_state.join.columns.of(_has_answered, bool)
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         if (place := ledger_state.past_resending()) is None:

@@ -47,9 +47,9 @@ def own_records(content: msgspec.Struct) -> Records:
     return Records(Kind.CONTROL_LOG, Author.LEDGER, rows, np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]))
 
 
-async def read_own(host: Host, nodes: Iterable[Node]) -> AsyncIterator[Records]:
-    """All that ledgers have saved, as far as these nodes answer."""
-    read = BatchSet()
+async def read_own(host: Host, nodes: Iterable[Node], read: BatchSet | None = None) -> AsyncIterator[Records]:
+    """All that ledgers have saved, as far as these nodes answer. It skips the batches in `read`, and adds to them."""
+    read = BatchSet() if read is None else read
     for node in nodes:
         with suppress(Unreachable):
             async with aclosing(follow(host, node, read.copy(), [Kind.CONTROL_LOG])) as deliveries:

@@ -106,6 +106,12 @@ class PageCache:
         for key in [key for key in self.resident if key[0] == epoch]:
             _supersede(key, self.resident[key], version)
 
+    def forget(self, epoch: int) -> None:
+        """Nobody holds this old epoch's entries any more. They say what is stored when they are next loaded."""
+        self.stored.bounds.pop(epoch, None)
+        self._versions.pop(epoch, None)
+        self.unsqueezed.discard(epoch)
+
     def to_load(self, most: int) -> list[Key]:
         if self.resident_bytes - self.unsaved_bytes > MAX_CLEAN_BYTES:
             return []

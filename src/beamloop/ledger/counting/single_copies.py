@@ -18,6 +18,7 @@ import numpy as np
 
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.model.entries import Mark
@@ -35,9 +36,14 @@ PORTION_WITHIN_S = 2.0  # To read one portion, and again to save it.
 BRIEF_SAVE_S = 0.5  # To save it, if its frames count either way. Results are stale meanwhile.
 
 
+def _has_rows_alone(epoch_entries: EpochEntries) -> bool:
+    return epoch_entries.totals["rows_alone"] > 0
+
+
 class SingleCopies:
     def __init__(self, host: Host, ledger_state: LedgerState, edge_log: LogClient) -> None:
         self._host, self._ledger_state, self._edge_log = host, ledger_state, edge_log
+        ledger_state.join.columns.of(_has_rows_alone, bool)
         self._seen = BatchSet()  # Those that were on one node at the last look.
         self._place: Place | None = None  # No sender held pixels of frames before it then.
         self._read = BatchSet()  # The keys of `_hits`.
@@ -55,9 +61,7 @@ class SingleCopies:
             await asyncio.sleep(LOOK_EVERY_S)
         ledger_state.fold()
         found = wanted & self._counted
-        if wanted - found and any(
-            epoch_entries.totals["rows_alone"] for epoch_entries in ledger_state.join.entries_by_epoch
-        ):
+        if wanted - found and ledger_state.join.columns.of(_has_rows_alone, bool).any():
             async for batch, records in self._tables_anywhere(wanted - found):
                 if await self._all_count(records):
                     found.add(batch)

@@ -12,6 +12,7 @@ from contextlib import aclosing, suppress
 import numpy as np
 
 from beamloop.config.cluster import Node
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.model.entries import Fact, Mark
 from beamloop.model.records import (
@@ -32,6 +33,14 @@ from beamloop.storage.streams import of_streams, stream_kind
 RECOUNT_WITHIN_S = 3.0
 
 
+def frames_lost(epoch_entries: EpochEntries) -> int:
+    return int(epoch_entries.marked(Mark.LOST).sum())
+
+
+def _has_lost_pixels(epoch_entries: EpochEntries) -> bool:
+    return epoch_entries.totals["without_pixels"] > epoch_entries.totals["rows_alone"]
+
+
 class LossRescan:
     """Its steps raise `Unreachable` if a node does not answer, and may be repeated."""
 
@@ -39,12 +48,15 @@ class LossRescan:
         self._host = host
         self._nodes = nodes
         self._ledger_state = ledger_state
+        ledger_state.join.columns.of(frames_lost)
+        ledger_state.join.columns.of(_has_lost_pixels, bool)
 
     async def find_duplicates(self, skipped: BatchSet) -> None:
         """Count again every other batch that has a record of a lost frame."""
         ledger_state, duplicates = self._ledger_state, BatchSet()
         lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
-        for epoch_entries in ledger_state.join.entries_by_epoch[:]:
+        for epoch in np.flatnonzero(ledger_state.join.columns.of(frames_lost)).tolist():
+            epoch_entries = ledger_state.join.entries_by_epoch[epoch]
             for number in [
                 epoch_entries.windows[place]
                 for place in np.flatnonzero(epoch_entries.marked(Mark.LOST)).tolist()
@@ -106,9 +118,12 @@ class LossRescan:
             async for _, records in self._read([Kind.FRAMES], gone):
                 lost[records.run].difference_update(_hits_in(records))
         by_run = {run: np.sort(np.fromiter(frames, np.int64)) for run, frames in lost.items()}
-        for epoch_entries in join.entries_by_epoch[:]:
+        concerned = set(np.flatnonzero(join.columns.of(_has_lost_pixels, bool)).tolist())
+        located = (join.locate(run, frame) for run, frames in by_run.items() for frame in frames.tolist())
+        concerned.update(epoch_entries.epoch.number for epoch_entries in located if epoch_entries)
+        for epoch_entries in map(join.entries_by_epoch.__getitem__, sorted(concerned)):
             frames, marked = by_run.get(epoch_entries.epoch.run, np.zeros(0, np.int64)), set()
-            if epoch_entries.totals["without_pixels"] > epoch_entries.totals["rows_alone"]:
+            if _has_lost_pixels(epoch_entries):
                 slices = np.flatnonzero(
                     epoch_entries.slices["without_pixels"] > epoch_entries.slices["rows_alone"]
                 )

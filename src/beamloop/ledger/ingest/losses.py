@@ -18,7 +18,7 @@ import numpy as np
 
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.rules import are_candidates
-from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind, stored_in
+from beamloop.ledger.ingest.loss_rescan import LossRescan, frames_lost, of_kind, stored_in
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
@@ -47,8 +47,7 @@ async def watch_for_losses(ledger_state: LedgerState, edge_log: LogClient, surve
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
         # Before the holdings, so that a frame that is found again after them brings on another survey.
-        entries_by_epoch = ledger_state.join.entries_by_epoch if reports.lost else []
-        lost_now = sum(int(epoch_entries.marked(Mark.LOST).sum()) for epoch_entries in entries_by_epoch)
+        lost_now = int(ledger_state.join.columns.of(frames_lost).sum()) if reports.lost else 0
         holdings = await ask_edge_nodes()
         if not all(holdings):
             suspects = BatchSet()
@@ -88,7 +87,7 @@ async def watch_for_losses(ledger_state: LedgerState, edge_log: LogClient, surve
 
 
 async def _mark_all(ledger_state: LedgerState, batches: BatchSet) -> None:
-    for epoch_entries in ledger_state.join.entries_by_epoch[::-1]:
+    for epoch_entries in reversed(ledger_state.join.entries_by_epoch):
         for number in epoch_entries.windows[::-1]:
             places = mark_lost(
                 await epoch_entries.loaded_page(number), batches, epoch_entries.epoch.indexing.version
@@ -100,9 +99,10 @@ async def _mark_all(ledger_state: LedgerState, batches: BatchSet) -> None:
 
 async def _fail_superseded(ledger_state: LedgerState) -> None:
     """A lost hit cannot be indexed again, so it fails under its epoch's new version."""
-    for epoch_entries in [
-        it for it in ledger_state.join.entries_by_epoch if ledger_state.reports.lost and it.epoch.superseded
-    ]:
+    join = ledger_state.join
+    for epoch in np.flatnonzero(join.columns.of(frames_lost)).tolist() if ledger_state.reports.lost else ():
+        if not (epoch_entries := join.entries_by_epoch[epoch]).epoch.superseded:
+            continue
         for place in [] if epoch_entries.final else np.flatnonzero(epoch_entries.marked(Mark.LOST)).tolist():
             page = await epoch_entries.loaded_page(number := epoch_entries.windows[place])
             if len(

@@ -76,6 +76,9 @@ class BestSetting:
         tolerances: Mapping[str, float],
     ) -> None:
         self._tolerances = tolerances
+        join.columns.codes(sample_of)
+        for reading in _is_steady, _is_of_a_trial, _has_won:
+            join.columns.of(reading, bool)
         self._join, self._review, self._ranking = join, review, hutch or review
         self._known: tuple[object, int | None] = None, None
         # Of a long shift, by sample: the epoch up to which a search is due, and what the last one found.

@@ -7,7 +7,7 @@ choice counts answers and never looks at what they say, so it does not pick the 
 The hutch's outcomes are not records: they count towards no coverage, and their hits are still sent to the centre.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, MutableMapping, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -21,6 +21,7 @@ from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
 from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, IndexedRate, Interval, JetStep, Verdict
+from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.counts.tally import TALLY, with_screened
 from beamloop.verdicts.shift.best import Search, finish
 from beamloop.verdicts.shift.by_epoch import in_order
@@ -32,6 +33,7 @@ ENOUGH_HITS = (
 )
 # A trial reads a stay up to 8 s after its end. So the newest retired epochs keep the tallies of their last slices.
 KEPT_TAILS, TAIL_SLICES = 32, 400
+MOST_LOOKED_AT = 500  # Of the newest epochs, to tell whether the hutch has a say in the best setting.
 
 
 class ExpiringEntries(SampledEntries, Protocol):
@@ -63,19 +65,24 @@ class _Checkpoint(msgspec.Struct, frozen=True):
 class HutchReview:
     """Samples the newest steady epoch and its reference. Older ones keep only their evidence."""
 
-    def __init__(self, centre: VerdictState, config: VerdictConfig | None = None) -> None:
+    def __init__(
+        self, centre: VerdictState, config: VerdictConfig | None = None, store: EpochStore | None = None
+    ) -> None:
+        store = store or EpochStore()
         self._centre = centre
         self._review = VerdictState(
-            centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory
+            centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory, store=store
         )
         self._samples: dict[int, HutchSample] = {}
         self._entries_by_epoch: dict[int, ExpiringEntries] = {}
-        self._retired: dict[int, tuple[_Ends, Findings]] = {}
+        self._retired: MutableMapping[int, tuple[_Ends, Findings]] = store.mapping(
+            "hutch retired", tuple[_Ends, Findings]
+        )
         self._tails: dict[int, tuple[int, Table]] = {}  # With the first slice of each.
         self._unsettled: set[int] = set()  # Epochs with outcomes or slices that are not tallied yet.
         self._findings: dict[int, tuple[int, Findings]] = {}  # With the window in which they were worked out.
-        self._shown: dict[int, Verdict] = {}
-        self._shown_from_here: set[int] = set()
+        self._shown: MutableMapping[int, Verdict] = store.mapping("shown verdicts", Verdict)
+        self._shown_from_here = store.numbers("shown from the hutch")
         self._restored: set[int] = set()  # Epochs whose sample is in a checkpoint, until their next update.
         self._oldest_sampled = 0
 
@@ -83,7 +90,7 @@ class HutchReview:
         """Call it after the centre's review has had the same changes. Returns the epochs with news from here."""
         news, sampled = sorted(self._unsettled), self._sampled_epochs()
         oldest = sampled[-1] if sampled else 0
-        overtaken = [n for n in range(self._oldest_sampled, oldest) if n in self._samples]
+        overtaken = [n for n in sorted(self._samples) if self._oldest_sampled <= n < oldest]
         self._oldest_sampled = oldest
         changes = {n: (self._entries_by_epoch[n], list[int]()) for n in news + overtaken}
         for number, (epoch_entries, changed) in sorted(
@@ -114,6 +121,13 @@ class HutchReview:
             known.pop(number, None)
         self._restored.discard(number)
         self._unsettled.discard(number)
+
+    def is_sampling(self, number: int) -> bool:
+        return number in self._samples or number in self._restored
+
+    def sum_up(self, number: int) -> None:
+        """As `VerdictState.sum_up`."""
+        self._review.sum_up(number)
 
     def choose(self, room: int) -> tuple[int, list[int]] | None:
         """An epoch, and at most `room` of its hits. Those that are never noted stay out of the sample."""
@@ -186,8 +200,8 @@ class HutchReview:
         """`best` in steps."""
         among, centre, own = in_order(among), self._centre, self._review
         chosen = yield from centre.search_best(among)
-        at_hutch = among[np.isin(among, np.fromiter(self._shown_from_here, np.int64))].tolist()
-        unknown = [n for n in at_hutch if not centre.has_yield(n)]
+        at_hutch = among[self._shown_from_here.mask(among.max(initial=0) + 1)[among]]
+        unknown = centre.without_yield(at_hutch)[::-1][:MOST_LOOKED_AT].tolist()
         if not any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown):
             return chosen
         ours = yield from own.search_best(among)
@@ -196,7 +210,11 @@ class HutchReview:
         if centre.has_yield(ours):
             return chosen
         # No one indexer has seen both. The newest setting that both have indexed says how the two differ.
-        shared = (n for n in among[::-1].tolist() if _has_indexed(own, n) and _has_indexed(centre, n))
+        shared = (
+            n
+            for n in among[::-1][:MOST_LOOKED_AT].tolist()
+            if _has_indexed(own, n) and _has_indexed(centre, n)
+        )
         factor = next((_yield(centre, n).value / _yield(own, n).value for n in shared), 1.0)
         return ours if factor * _yield(own, ours).low > _yield(centre, chosen).low else chosen
 

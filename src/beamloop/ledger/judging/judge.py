@@ -4,7 +4,9 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
 """
 
-from collections.abc import Container, Mapping
+import heapq
+from collections.abc import Container, Iterator, Mapping, MutableMapping
+from itertools import islice, takewhile
 
 import msgspec
 import numpy as np
@@ -18,7 +20,7 @@ from beamloop.ledger.counting.rules import answered_in, candidates_in
 from beamloop.ledger.judging.assessment import Assessment, Shown, remote_result
 from beamloop.ledger.judging.best_setting import BestSetting
 from beamloop.ledger.judging.hutch_review import HutchReview
-from beamloop.ledger.judging.sample import pending_hits
+from beamloop.ledger.judging.sample import SampledEntries, pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.results import IndexedRate, Result, TagResult, Verdict
@@ -26,14 +28,48 @@ from beamloop.verdicts.shift.knob_memory import KnobMemory
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
 LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
+MOST_AWAKE = 100
 WAKES_AT_ONCE = 2  # Each reads its epoch's pages.
 
 
 class _Saved(msgspec.Struct, frozen=True):
+    """What the reviews need to go on with a recent epoch."""
+
     review: bytes
-    retired: Assessment | None
-    hutch: bytes = b""
-    resting: bool = False
+    hutch: bytes
+
+
+class _Resting(MutableMapping[int, SampledEntries]):
+    """The resting epochs. It holds only their numbers, so that they can be put away."""
+
+    def __init__(self, join: EpochJoin) -> None:
+        self._numbers, self._entries_by_epoch = join.store.numbers("resting epochs"), join.entries_by_epoch
+
+    def __contains__(self, number: object) -> bool:
+        return number in self._numbers
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._numbers)
+
+    def __len__(self) -> int:
+        return len(self._numbers)
+
+    def __getitem__(self, number: int) -> SampledEntries:
+        if number not in self._numbers:
+            raise KeyError(number)
+        return self._entries_by_epoch[number]
+
+    def __setitem__(self, number: int, epoch_entries: SampledEntries) -> None:
+        self._numbers.add(number)
+
+    def __delitem__(self, number: int) -> None:
+        self._numbers.remove(number)
+
+
+def _backlog(epoch_entries: EpochEntries) -> tuple[int, int]:
+    """Its hits without an outcome, and its slices."""
+    totals = epoch_entries.totals
+    return candidates_in(totals) - answered_in(totals), epoch_entries.slice_count
 
 
 class Judge:
@@ -48,10 +84,17 @@ class Judge:
         knobs: Mapping[str, KnobConfig] | None = None,
     ) -> None:
         tolerances = {name: knob.tolerance for name, knob in (knobs or {}).items()}
-        self.review = VerdictState(join.grid, config, memory=KnobMemory(knobs))
-        self.hutch = HutchReview(self.review, config) if at_hutch else None
+        self.review = VerdictState(join.grid, config, memory=KnobMemory(knobs), store=join.store)
+        self.review.resting = _Resting(join)
+        self.hutch = HutchReview(self.review, config, join.store) if at_hutch else None
         self.best = BestSetting(join, self.review, self.hutch, tolerances)
-        self.retired: dict[int, Assessment] = {}  # Also those that rest.
+        self.retired: MutableMapping[int, Assessment] = join.store.mapping(
+            "retired", Assessment
+        )  # Or resting.
+        self._saved: MutableMapping[int, _Saved | None] = join.store.mapping(
+            "judged", _Saved | None, cached=0
+        )
+        join.columns.of(_backlog, (np.int32, 2))
         self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
         self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
         self.first_recent = 0  # The older epoch of the verdict that was current when reading began.
@@ -67,43 +110,54 @@ class Judge:
         """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
         steady = [
             epoch_entries.epoch.number
-            for epoch_entries in self._entries_by_epoch
+            for epoch_entries in self._entries_by_epoch.recent_from()
             if epoch_entries.epoch.kind == "steady"
         ]
         self.first_recent = next(
             (n for n in steady[-2::-1] if _may_have_frames(self._entries_by_epoch[n])), 0
         )
-        self.withheld = set(range(self.first_recent))
+        self.withheld = {number for number in self._entries_by_epoch.recent if number < self.first_recent}
 
     def admit(self, number: int) -> None:
         """The next `note` of this epoch takes it into the review."""
         self.withheld.remove(number)
 
-    def saved(self, number: int) -> bytes:
-        if number in self._unjudged:
-            return b""
-        hutch = self.hutch.checkpoint(number) if self.hutch else b""
-        resting = number in self.review.resting
-        return msgspec.msgpack.encode(
-            _Saved(self.review.checkpoint(number), self.retired.get(number), hutch, resting)
+    def save(self, number: int) -> None:
+        """Have the store's next save take what is known of this recent epoch."""
+        self._saved[number] = (
+            None
+            if number in self._unjudged
+            else _Saved(self.review.checkpoint(number), self.hutch.checkpoint(number) if self.hutch else b"")
         )
 
-    def restore(self, epoch_entries: EpochEntries, judged: bytes) -> None:
-        if not judged:
-            self._unjudged.add(epoch_entries.epoch.number)
-            return
-        try:
-            saved = msgspec.msgpack.decode(judged, type=_Saved)
-            self.review.restore(epoch_entries.epoch.number, saved.review)
-            if self.hutch:
-                self.hutch.restore(epoch_entries.epoch.number, saved.hutch)
-        except (msgspec.DecodeError, ValueError) as error:
-            raise Corrupt(f"its verdicts were written by another release: {error}") from None
-        self._restored.add(epoch_entries.epoch.number)
-        if saved.retired:
-            self.retired[epoch_entries.epoch.number] = saved.retired
-        if saved.resting:
-            self.review.resting[epoch_entries.epoch.number] = epoch_entries
+    def restore(self) -> None:
+        """Go on with the recent epochs of a store that has just been opened."""
+        for number in sorted(self._entries_by_epoch.recent):
+            if (saved := self._saved.get(number)) is None:
+                if number not in self.retired:
+                    self._unjudged.add(number)
+                continue
+            try:
+                self.review.restore(number, saved.review)
+                if self.hutch:
+                    self.hutch.restore(number, saved.hutch)
+            except (msgspec.DecodeError, ValueError) as error:
+                raise Corrupt(f"its verdicts were written by another release: {error}") from None
+            self._restored.add(number)
+
+    def put_away(self, published: Result) -> bool:
+        """Take over an old epoch's last result, unless its review is not over. Returns whether it is."""
+        if (number := published.epoch) not in self.retired or number in self.withheld:
+            return False
+        if self.hutch and self.hutch.is_sampling(number):
+            return False
+        self.uphold(published)
+        self.review.sum_up(number)
+        if self.hutch:
+            self.hutch.sum_up(number)
+        self._saved[number] = None
+        self._restored.discard(number)
+        return True
 
     def is_final(self, number: int) -> bool:
         return number in self.retired and number not in self.review.resting
@@ -114,21 +168,23 @@ class Judge:
         The `stuck` ones have hits that cannot be indexed for now, and must not keep later epochs resting.
         """
         review, hits, slices, woken = self.review, 0, 0, 0
-        recent = self._first_of_verdict()
-        older = sorted(n for n in (*review.samples, *review.resting) if n < recent and n not in self.withheld)
-        for place, number in enumerate(n for n in older if n not in stuck):
-            epoch_entries = self._entries_by_epoch[number]
-            if place < LEAST_AWAKE or (hits < AWAKE_HITS and slices < MOST_AWAKE_SLICES):
-                totals = epoch_entries.totals
-                hits, slices = (
-                    hits + candidates_in(totals) - answered_in(totals),
-                    slices + epoch_entries.slice_count,
-                )
-                if number in self.retired and woken < WAKES_AT_ONCE:
-                    del self.retired[number]
-                    self._join.touch(number)
-                    woken += 1
-            elif number in review.samples and self._is_idle(epoch_entries):
+        recent, backlog = self._first_of_verdict(), self.columns.of(_backlog, (np.int32, 2))
+        sampled = [number for number in sorted(review.samples) if number < recent]
+        older = takewhile(recent.__gt__, heapq.merge(sampled, review.resting))
+        awake = set[int]()
+        for number in islice((n for n in older if n not in self.withheld and n not in stuck), MOST_AWAKE):
+            if len(awake) >= LEAST_AWAKE and (hits >= AWAKE_HITS or slices >= MOST_AWAKE_SLICES):
+                break
+            awake.add(number)
+            hits, slices = hits + backlog.item(number, 0), slices + backlog.item(number, 1)
+            if number in self.retired and woken < WAKES_AT_ONCE:
+                del self.retired[number]
+                self._join.touch(number)
+                woken += 1
+        for number in sampled:
+            if number in awake or number in self.withheld or number in stuck:
+                continue
+            if self._is_idle(epoch_entries := self._entries_by_epoch[number]):
                 self._retire(epoch_entries)
                 review.resting[number] = epoch_entries
                 self._join.touch(number)

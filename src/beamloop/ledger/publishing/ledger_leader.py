@@ -20,11 +20,12 @@ from beamloop.ledger.counting.single_copies import SingleCopies
 from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
-from beamloop.ledger.publishing import published
+from beamloop.ledger.publishing import old_results, published
 from beamloop.ledger.publishing.leader_watch import LeaderWatch
 from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater, progress_in
 from beamloop.ledger.publishing.publisher import UPHELD_AT_ONCE, Publisher
+from beamloop.ledger.publishing.trimming import keep_trimming
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import ResultSaver
 from beamloop.model.records import Kind
@@ -107,7 +108,11 @@ class LedgerLeader:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
-                tasks.create_task(self._take_over_old_epochs())
+                tasks.create_task(self._take_over_recent_epochs())
+                reports, is_due = self._ledger_state.reports, self._publisher.is_due
+                tasks.create_task(
+                    keep_trimming(self._host, self._high_water, reports, self._edge_log, is_due)
+                )
                 tasks.create_task(self._ledger_state.judge.best.keep_searching())
                 tasks.create_task(self._finals.run(self._publisher.note_saved))
                 tasks.create_task((saver := self._history.saver()).run())
@@ -126,6 +131,7 @@ class LedgerLeader:
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
         ledger_state.apply_map(ledger_state.map.apply(dict(charted), None))
         high_water.hear(stored := Update(dict(entries), whole=not followed))
+        high_water.note_old(list(high_water.values), ledger_state.old_results.version)
         # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
         doubtful = PROGRESS_KEY not in entries or high_water.progress.term != term - 1
         restored = PROGRESS_KEY not in entries or restored_between(high_water.progress.term, term)
@@ -151,6 +157,9 @@ class LedgerLeader:
             complete = (not owed or (late and read_all)) and (
                 not doubtful or (read_all and self._history.covers_forgotten(as_stored))
             )
+            # Old results are only in the log, and nothing may be published below them.
+            if len(ledger_state.join.entries_by_epoch) > old_results.RECENT_EPOCHS:
+                complete &= not of_kind(ledger_state.following.deferred, Kind.CONTROL_LOG)
             # A ledger that has just started needs a few beats to tell how old its counts are.
             dated = late or ledger_state.age_s(len(ledger_state.join.entries_by_epoch) - 1) < UNKNOWN_AGE_S
             if (
@@ -189,10 +198,11 @@ class LedgerLeader:
             await asyncio.sleep(RETRY_S)
         return None
 
-    async def _take_over_old_epochs(self) -> None:
+    async def _take_over_recent_epochs(self) -> None:
         """Newest first. A result that is worked out meanwhile does not wait for this."""
-        for end in range(len(self._ledger_state.join.entries_by_epoch), 0, -UPHELD_AT_ONCE):
-            self._publisher.uphold(range(max(end - UPHELD_AT_ONCE, 0), end))
+        numbers = sorted(self._ledger_state.join.entries_by_epoch.recent)
+        for end in range(len(numbers), 0, -UPHELD_AT_ONCE):
+            self._publisher.uphold(numbers[max(end - UPHELD_AT_ONCE, 0) : end])
             await asyncio.sleep(RETRY_S)
         while self._publisher.check_older():
             await asyncio.sleep(RETRY_S)
@@ -200,7 +210,7 @@ class LedgerLeader:
     async def _renew_results(self, recalled: set[int]) -> None:
         """The high-water mark has every final result that was ever shown of the `recalled` epochs."""
         ledger_state = self._ledger_state
-        for epoch_entries in ledger_state.join.entries_by_epoch[:]:
+        for epoch_entries in ledger_state.join.entries_by_epoch.recent_from():
             if epoch_entries.epoch.number % UNREAD_AT_ONCE and ledger_state.join.is_unread(
                 epoch_entries.epoch.number
             ):

@@ -24,9 +24,11 @@ class Head(msgspec.Struct, frozen=True):
     version: int
     current: Result  # The newest epoch's result. Every commit rewrites it, also under its own key.
     ledger: str  # The address of the active ledger, for `ledger.queries.messages`.
+    old_before: int = 0  # The store may lack keys of the epochs before this one. The ledger has those.
+    old_version: int = 0  # No result that has left the store has a higher one.
 
 
-_HEAD = msgspec.msgpack.Decoder(Head)
+decode_head = msgspec.msgpack.Decoder(Head).decode
 decode_result = msgspec.msgpack.Decoder(Result).decode
 decode_windows = msgspec.msgpack.Decoder(list[Window]).decode
 
@@ -43,6 +45,15 @@ def windows_key(epoch: int, page: int) -> str:
     return f"{windows_prefix(epoch)}{page:06d}"
 
 
+def epoch_of(key: str) -> int:
+    """Of a result or a page of windows."""
+    return int(key.split("/")[2])
+
+
+def page_of(key: str) -> int:
+    return int(key.split("/")[3])
+
+
 class Published:
     """A copy of the keys under `PREFIX`. Feed it a scan, then every change, a whole commit at a time."""
 
@@ -53,13 +64,14 @@ class Published:
             dict
         )  # Decoded only when asked for.
 
-    def apply(self, key: str, value: bytes) -> Result | None:
-        """Returns the result that this key holds, if it holds one."""
+    def apply(self, key: str, value: bytes | None) -> Result | None:
+        """Returns the result that this key holds, if it holds one. What the store removes stays here."""
+        if value is None:
+            return None
         if key == HEAD_KEY:
-            self.head = _HEAD.decode(value)
+            self.head = decode_head(value)
         elif key.startswith(_WINDOWS):
-            epoch, page = key.removeprefix(_WINDOWS).split("/")
-            self.window_pages[int(epoch)][int(page)] = value
+            self.window_pages[epoch_of(key)][page_of(key)] = value
         elif key.startswith(RESULTS_PREFIX):
             result = decode_result(value)
             self.results[result.epoch] = result

@@ -6,12 +6,12 @@ so the larger count is still a true one. Only a dispute takes a hit back, so `hi
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.control.store import Update
+from beamloop.control.store import Update, Writes
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.strays import Strays
 from beamloop.ledger.publishing.published import (
@@ -174,9 +174,24 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
     return both + new[len(both) :] + old[len(both) :]
 
 
+def merged(key: str, known: bytes | None, heard: bytes) -> bytes:
+    """The one rule for two values of a key, whether they come from the store, the log or another ledger.
+
+    A result is kept byte for byte, since it may have fields of a later build.
+    """
+    if known is None or known == heard:
+        return heard
+    if key.startswith(RESULTS_PREFIX):
+        new, old = decode_result(heard), decode_result(known)
+        return heard if new.version > old.version or _is_further(new, old) else known
+    return msgspec.msgpack.encode(windows_above(decode_windows(heard), decode_windows(known)))
+
+
 class PublishedHighWater:
     def __init__(self) -> None:
-        self.values: dict[str, bytes] = {}  # Results and windows, by key.
+        self.values: dict[str, bytes] = {}  # Results and windows by key, unless `old_value` has as much.
+        self.old_value: Callable[[str], bytes | None] = lambda key: None  # See `OldResults`.
+        self._in_store: dict[str, None] = {}  # The keys that the store may hold.
         self.unwritten: dict[str, None] = {}  # Keys for which the store may hold less.
         self.progress = Progress(BatchSet(), _BEFORE_ALL)
         self.version = 0
@@ -184,22 +199,22 @@ class PublishedHighWater:
 
     def hear(self, update: Update) -> None:
         """Take in what the store holds."""
+        if update.whole:
+            self._in_store = {}
         for key, value in update.entries.items():
-            if value is None or value == self.values.get(key) or key == HEAD_KEY:
+            if key == HEAD_KEY:
+                continue
+            if value is None:
+                self._in_store.pop(key, None)
                 continue
             if key == PROGRESS_KEY:
                 heard = msgspec.msgpack.decode(value, type=Progress)
                 if update.whole or heard.term != self.progress.term:
                     heard.counted.update(self.progress.counted)
                 self.progress = heard
-            elif key.startswith(RESULTS_PREFIX):
-                self._hear_result(key, decode_result(value), value)
-            elif known := self.values.get(key):
-                self.values[key] = msgspec.msgpack.encode(
-                    windows_above(decode_windows(value), decode_windows(known))
-                )
             else:
-                self.values[key] = value
+                self._in_store[key] = None
+                self._take(key, value)
         if update.whole:
             behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
             self.unwritten = dict.fromkeys(behind)
@@ -208,32 +223,53 @@ class PublishedHighWater:
         """Take in what was once published, and what the store may have lost."""
         before = {key: self.values.get(key) for key in entries}
         self.hear(Update(dict(entries), whole=False))
-        self.unwritten |= {key: None for key in entries if self.values[key] != before[key]}
+        self.unwritten |= {key: None for key in entries if self.values.get(key) != before[key]}
 
     def entries(self) -> dict[str, bytes]:
         """As another ledger can `hear` them."""
         return self.values | {PROGRESS_KEY: msgspec.msgpack.encode(self.progress)}
 
+    def value(self, key: str) -> bytes | None:
+        return self.values.get(key) or self.old_value(key)
+
     def result(self, epoch: int) -> Result | None:
-        value = self.values.get(result_key(epoch))
+        value = self.value(result_key(epoch))
         return decode_result(value) if value else None
 
     def raise_result(self, result: Result) -> None:
-        self._hear_result(key := result_key(result.epoch), result, msgspec.msgpack.encode(result))
-        self.unwritten[key] = None
+        self._take(key := result_key(result.epoch), msgspec.msgpack.encode(result))
+        if key in self.values:
+            self.unwritten[key] = None
 
     def raise_windows(self, epoch: int, page: int, windows: list[Window]) -> None:
-        key = windows_key(epoch, page)
-        known = self.values.get(key)
-        if known and known != msgspec.msgpack.encode(windows):
-            windows = windows_above(windows, decode_windows(known))
-        if windows and (value := msgspec.msgpack.encode(windows)) != known:
-            self.values[key], self.unwritten[key] = value, None
+        if windows and self._take(key := windows_key(epoch, page), msgspec.msgpack.encode(windows)):
+            self.unwritten[key] = None
 
-    def _hear_result(self, key: str, result: Result, value: bytes) -> None:
-        """`value` is kept as it is, since it may have fields of a later build."""
-        known = self.result(result.epoch)
-        if known is None or result.version > known.version or _is_further(result, known):
-            self.values[key] = value
-            self.version = max(self.version, result.version)
+    def note_old(self, keys: Iterable[str], version: int) -> None:
+        """`old_value` has news of these keys, and results up to this version."""
+        self.version = max(self.version, version)
+        for key in [key for key in keys if key in self.values]:
+            if (old := self.old_value(key)) and merged(key, old, self.values[key]) == old:
+                del self.values[key]
+                self.unwritten.pop(key, None)
+
+    def obsolete(self) -> list[str]:
+        """The keys that the store need hold no longer."""
+        return [key for key in self._in_store if key not in self.values]
+
+    def note_written(self, writes: Writes) -> None:
+        for key, value in writes.items():
+            if value is None:
+                self._in_store.pop(key, None)
+            elif self.values.get(key) == value:
+                self.unwritten.pop(key, None)
+
+    def _take(self, key: str, heard: bytes) -> bool:
+        """Returns whether it was news."""
+        if (value := merged(key, known := self.value(key), heard)) == known:
+            return False
+        self.values[key] = value
+        if key.startswith(RESULTS_PREFIX):
+            self.version = max(self.version, (result := decode_result(value)).version)
             self.newest_epoch = max(self.newest_epoch, result.epoch)
+        return True

@@ -7,7 +7,7 @@ A viewer must find every epoch before the current one. So after an outage, the c
 commit can hold.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import accumulate
 
@@ -56,6 +56,7 @@ from beamloop.model.results import (
     Verdict,
     Window,
 )
+from beamloop.net.epoch_store import Numbers
 
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
@@ -87,10 +88,8 @@ class Publisher:
         self._high_water = high_water
         self._finals = finals
         self._carried = HeldResults(ledger_state.join, high_water)
-        self._upheld: set[int] = (
-            set()
-        )  # Epochs whose published calls the judge has taken over in this tenure.
-        self._first_checked = 0  # The epochs before it have not been made due in this tenure.
+        self._upheld = Numbers()  # Epochs whose published calls the judge has taken over in this tenure.
+        self._unchecked: list[int] = []  # Recent epochs that have not been made due in this tenure, in order.
         self._address = address
         self._version = self._term = 0
         self._stored_epoch = -1  # The store has a result for every epoch up to this one.
@@ -105,25 +104,28 @@ class Publisher:
         self._stored_epoch = head.current.epoch if head else -1
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
         self._carried.begin()
-        self._upheld = set()
-        count = len(self._join.entries_by_epoch)
-        self._first_checked = max(count - UPHELD_AT_ONCE, 0) if head else 0
-        self._check(range(self._first_checked, count))
+        self._upheld, self._unchecked = Numbers(), sorted(self._join.entries_by_epoch.recent)
+        self._check_newest(UPHELD_AT_ONCE if head else len(self._unchecked))
 
     def check_older(self) -> bool:
         """Go on with what `begin` has left, unless much is due already. Returns whether any epoch is left."""
         if len(self._due) < UPHELD_AT_ONCE:
-            end, self._first_checked = self._first_checked, max(self._first_checked - UPHELD_AT_ONCE, 0)
-            self._check(range(self._first_checked, end))
-        return self._first_checked > 0
+            self._check_newest(UPHELD_AT_ONCE)
+        return bool(self._unchecked)
 
-    def uphold(self, numbers: range) -> None:
+    def uphold(self, numbers: Iterable[int]) -> None:
         """Have the judge take over these epochs' published calls, if it has not in this tenure."""
         for number in numbers:
             if number not in self._upheld and not self._join.is_unread(number):
                 self._uphold(number)
 
-    def _check(self, numbers: range) -> None:
+    def is_due(self, number: int) -> bool:
+        """Whether this epoch's result or windows are about to be worked out again, or saved as final."""
+        is_unchecked = bool(self._unchecked) and number <= self._unchecked[-1]
+        return number in self._due or is_unchecked or self._finals.is_due(number)
+
+    def _check_newest(self, count: int) -> None:
+        numbers, self._unchecked = self._unchecked[-count:], self._unchecked[:-count]
         self.uphold(numbers)
         for number in numbers:
             epoch_entries, pages = self._join.entries_by_epoch[number], self._due.setdefault(number, set())
@@ -210,13 +212,20 @@ class Publisher:
                 high_water.raise_result(
                     newest := replace(decode_result(high_water.values[key]), version=self._next())
                 )
-        head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
+        old = self._ledger_state.old_results
+        obsolete = dict.fromkeys(high_water.obsolete()[: MAX_KEYS_A_COMMIT - len(keys)])
+        head = {
+            HEAD_KEY: msgspec.msgpack.encode(
+                Head(newest.version, newest, self._address, old.end, old.version)
+            )
+        }
         shown = len(keys) == len(others) and not (
-            self._due or self._first_checked or self._join.unread or self._join.waits_for_pages()
+            self._due or self._unchecked or self._join.unread or self._join.waits_for_pages()
         )
         return (
             {key: high_water.values[key] for key in [*keys, current_key]}
             | head
+            | obsolete
             | {PROGRESS_KEY: msgspec.msgpack.encode(replace(progress, shown=shown))}
         )
 
@@ -250,7 +259,8 @@ class Publisher:
             and number < len(self._join.entries_by_epoch) - UPHELD_AT_ONCE
             and self._is_settled(old)
         ):
-            new, self._first_checked = old, max(self._first_checked, number + 1)
+            new = old
+            self._unchecked.append(number)
         else:
             new = self._result(epoch_entries, old)
             if not self._finals.may_show(new, old) and recalled and new.state == "final":
@@ -268,23 +278,28 @@ class Publisher:
         return {key: self._high_water.values[key] for key in keys}
 
     def committed(self, writes: Writes) -> None:
-        for key, value in writes.items():
-            if self._high_water.values.get(key) == value:
-                self._high_water.unwritten.pop(key, None)
+        self._high_water.note_written(writes)
 
     def _is_settled(self, result: Result) -> bool:
         entries_by_epoch = self._join.entries_by_epoch
         same_indexing = result.indexing == reindexing.state_of(entries_by_epoch[result.epoch].epoch)
         return result.state == "final" and same_indexing and has_the_counts(result, entries_by_epoch)
 
+    def _is_stored(self, number: int) -> bool:
+        """Whether viewers can find a result of this epoch."""
+        if (key := result_key(number)) in self._high_water.values:
+            return key not in self._high_water.unwritten
+        is_old = (
+            number < len(self._join.entries_by_epoch) and number not in self._join.entries_by_epoch.recent
+        )
+        return is_old or bool(self._high_water.old_value(key))
+
     def _advance(self) -> int:
         """The epoch that the next commit makes the current one. The high-water mark gets a result for each before
         it.
         """
         high_water, entries_by_epoch, new_bytes = self._high_water, self._join.entries_by_epoch, 0
-        while (
-            key := result_key(self._stored_epoch + 1)
-        ) in high_water.values and key not in high_water.unwritten:
+        while self._is_stored(self._stored_epoch + 1):
             self._stored_epoch += 1
         last = min(
             len(entries_by_epoch) - 1,
@@ -293,9 +308,9 @@ class Publisher:
         for number in range(self._stored_epoch + 1, last):
             if new_bytes > NEW_BYTES_A_COMMIT and number >= high_water.newest_epoch:
                 return number
-            if (key := result_key(number)) not in high_water.values:
+            if not high_water.value(key := result_key(number)):
                 self._raise_result(entries_by_epoch[number], is_current=False)
-            new_bytes += len(high_water.values[key])
+            new_bytes += len(high_water.values.get(key, b""))
         return last
 
     def _fitting(self, keys: list[str], taken_bytes: int) -> list[str]:

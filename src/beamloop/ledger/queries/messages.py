@@ -129,3 +129,38 @@ class LatestHitQuery(Message, frozen=True):
 
 class LatestHitAnswer(Message, frozen=True):
     hit: LatestHit | None
+
+
+class OldResultsQuery(Message, frozen=True):
+    """For the results and windows that have left the control store."""
+
+    epochs: list[int]
+
+
+class OldResultsAnswer(Message, frozen=True):
+    epochs: int  # It is about so many of the first that were asked for.
+    entries: dict[str, bytes]  # As the store held them.
+
+
+class ChangedQuery(Message, frozen=True):
+    """For the old epochs in a range whose results have versions above `since`."""
+
+    first: int
+    end: int
+    since: int
+
+
+class BegunAtQuery(Message, frozen=True):
+    """For the old steady epochs that had last begun at these clock times."""
+
+    moments_unix_s: list[float]
+
+
+class TrialEpochsQuery(Message, frozen=True):
+    """For the old epochs that trials have opened, next to these on either side."""
+
+    epochs: list[int]
+
+
+class EpochNumbers(Message, frozen=True):
+    numbers: list[int]

@@ -10,16 +10,19 @@ import heapq
 import logging
 import math
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import closing, suppress
 from functools import partial
 from itertools import accumulate
+
+import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.page_cache import SAVE_AT_BYTES
 from beamloop.ledger.counting.superseded import Superseded, count_version
 from beamloop.ledger.ingest.loss_rescan import of_kind
@@ -81,7 +84,8 @@ class CatchUp:
         self._high_water = high_water
         # A batch seldom holds frames that are more than this older than those of the batch before it.
         self._disorder_s = cluster.detector.resend_window_s + 1.0
-        self._position = _Positions([])
+        self._position = _Positions([], [], 1.0)
+        ledger_state.join.columns.of(_length)
         self._read_from = math.inf  # The stored frames from here on are counted, but see `_is_counted`.
         self._read_to = -math.inf  # And all before this one.
         self._news: StaleWindows | None = None  # If it is known what the store's results held at the start.
@@ -130,9 +134,9 @@ class CatchUp:
         log.warning("reading %d stored batches behind the new ones", len(deferred))
         self._following.deferred, self._batches_at_first = deferred, len(deferred)
         self._following.deferred_news = of_kind(deferred - published, *FRAME_KINDS)
-        self._join.unread = set(range(len(self._join.entries_by_epoch)))
+        self._join.unread = set(self._join.entries_by_epoch.recent)
         self._ledger_state.judge.withhold()
-        self._position = _Positions(self._join.by_place)
+        self._position = _Positions.of_epochs(self._join)
         newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
         if newest and progress and progress.shown and accepted <= published:
             self._news = StaleWindows(self._join.entries_by_epoch, published, decode_result(entries[newest]))
@@ -171,7 +175,7 @@ class CatchUp:
         """The figures of epochs that are being indexed again, where `recall_final_results` may not have them all."""
         with closing(RangeReader(self._host, list(self._following.nodes.values()))) as ranges:
             ranges.silent.update(self._following.down())
-            for epoch_entries in self._join.entries_by_epoch[:]:
+            for epoch_entries in self._join.entries_by_epoch.recent_from():
                 known = (
                     self._high_water.result(epoch_entries.epoch.number)
                     if epoch_entries.epoch.superseded
@@ -398,18 +402,24 @@ async def _scan(store: Store, *prefixes: str) -> dict[str, bytes]:
         await asyncio.sleep(LOOK_EVERY_S)
 
 
+def _length(epoch_entries: EpochEntries) -> int:
+    return 0 if epoch_entries.sparse else epoch_entries.captured
+
+
 class _Positions:
     """Lays the runs end to end, as the map had them at the start. A leap of the counter takes no time."""
 
-    def __init__(self, entries_by_epoch: Sequence[EpochEntries]) -> None:
-        self._rate_hz = entries_by_epoch[0].grid.rate_hz if entries_by_epoch else 1.0
-        self._firsts = [
-            (epoch_entries.epoch.run, epoch_entries.epoch.first_frame) for epoch_entries in entries_by_epoch
-        ]
-        lengths = [
-            0 if epoch_entries.sparse else epoch_entries.captured for epoch_entries in entries_by_epoch[:-1]
-        ]
-        self._starts = [*accumulate(lengths, initial=0), math.inf]
+    def __init__(self, firsts: list[tuple[int, int]], lengths: list[int], rate_hz: float) -> None:
+        self._firsts, self._rate_hz = firsts, rate_hz
+        self._starts = [*accumulate(lengths[:-1], initial=0), math.inf]
+
+    @classmethod
+    def of_epochs(cls, join: EpochJoin) -> "_Positions":
+        epochs, numbers = join.entries_by_epoch, np.array(join.entries_by_epoch.numbers_by_place)
+        join.columns.outdate(epochs.recent)
+        return cls(
+            epochs.places[numbers].tolist(), join.columns.of(_length)[numbers].tolist(), join.grid.rate_hz
+        )
 
     def of(self, run: int, frame: int) -> float:
         """In seconds."""

@@ -21,9 +21,10 @@ from beamloop.errors import Unreachable
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.expiry_record import own_records, read_own
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
-from beamloop.ledger.publishing.published import windows_key, windows_prefix
+from beamloop.ledger.publishing.old_results import Entries, fits
+from beamloop.ledger.publishing.published import result_key, windows_key, windows_prefix
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
-from beamloop.ledger.recovery.saved_results import Entries, fits, in_pieces
+from beamloop.ledger.recovery.saved_results import in_pieces
 from beamloop.model.results import Result
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -92,9 +93,16 @@ class FinalResults:
             if result and _rank(result) == saved.rank:
                 self._ask(result)
 
+    def is_due(self, number: int) -> bool:
+        return number in self._due
+
     async def run(self, on_saved: Callable[[list[Result]], None]) -> NoReturn:
-        newest_first = map(self._high_water.result, range(self._high_water.newest_epoch, -1, -1))
-        self._saved_from = next((it.epoch + 1 for it in newest_first if it and it.state == "final"), 0)
+        high_water, self._saved_from = self._high_water, 0
+        for number in range(high_water.newest_epoch, -1, -1):
+            result = high_water.result(number)
+            if result and (result.state == "final" or result_key(number) not in high_water.values):
+                self._saved_from = number + 1
+                break
         while True:
             while not self._due:
                 self._asked.clear()
@@ -122,14 +130,17 @@ class FinalResults:
         counted = self._reports.counted()
         for windows in in_pieces(changed):
             await self._edge_log.save(own_records(_Record(results, counted, windows, self._saved_from)))
-        self._saved |= saved
+        values = self._high_water.values
+        self._saved = {
+            number: it for number, it in self._saved.items() if result_key(number) in values
+        } | saved
         for number in saved:
             del self._due[number]
 
     def _windows_of(self, number: int) -> Entries:
-        values = self._high_water.values
-        keys = takewhile(values.__contains__, (windows_key(number, page) for page in count()))
-        return {key: values[key] for key in keys}
+        keys = (windows_key(number, page) for page in count())
+        pages = takewhile(bool, map(self._high_water.value, keys))
+        return {windows_key(number, page): value or b"" for page, value in enumerate(pages)}
 
 
 async def recall(

@@ -78,9 +78,9 @@ class HeldResults:
 
     def _is_as_found(self, epoch_entries: EpochEntries) -> bool:
         found = self._found_unread.get(number := epoch_entries.epoch.number)
-        if (value := self._at_start.get(result_key(number))) and (
-            old := decode_result(value)
-        ).state == "final":
+        value = self._at_start.get(key := result_key(number))
+        value = self._high_water.old_value(key) or value
+        if value and (old := decode_result(value)).state == "final":
             found = old
         if found is None:
             return False
@@ -162,7 +162,7 @@ class _Shortfall:
         self._epoch_entries, version = epoch_entries, epoch_entries.epoch.indexing.version
         self._published = np.zeros((len(epoch_entries.notes), len(_COUNTS)), np.int64)
         for page in range(0 if epoch_entries.sparse else -(-len(epoch_entries.notes) // WINDOWS_A_KEY)):
-            if value := high_water.values.get(windows_key(epoch_entries.epoch.number, page)):
+            if value := high_water.value(windows_key(epoch_entries.epoch.number, page)):
                 windows = [it for it in decode_windows(value) if it.second < len(epoch_entries.notes)]
                 self._published[page * WINDOWS_A_KEY :][: len(windows)] = np.reshape(
                     [

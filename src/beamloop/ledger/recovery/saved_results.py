@@ -19,6 +19,7 @@ from beamloop.control.store import Writes
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.expiry_record import own_records, read_own
 from beamloop.ledger.ingest.loss_rescan import of_kind
+from beamloop.ledger.publishing.old_results import Entries, fits
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, progress_in
 from beamloop.model.records import Kind
@@ -29,8 +30,6 @@ from beamloop.storage.client import LogClient
 
 PIECE_BYTES = 256 << 10
 RETRY_S = 1.0
-
-Entries = dict[str, bytes]  # As in the store.
 
 
 class _Piece(msgspec.Struct, frozen=True, tag="results-1"):
@@ -133,14 +132,3 @@ def _fits(copy: Entries, known: EpochMap) -> bool:
 
 def results_in(entries: Entries) -> list[Result]:
     return [decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX)]
-
-
-def fits(result: Result, known: EpochMap) -> bool:
-    """Whether it is of this map's epoch. After a backup is put back, the numbers of epochs are used again."""
-    if result.epoch >= len(known.epochs):
-        return False
-    epoch = known.epochs[result.epoch]
-    same = (result.run, result.first_frame, result.kind) == (epoch.run, epoch.first_frame, epoch.kind)
-    end = result.first_frame + result.edge.coverage.captured
-    within = epoch.open_ended or end <= known.final_end(epoch)
-    return same and within

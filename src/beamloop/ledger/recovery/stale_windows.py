@@ -4,11 +4,10 @@ They are those that some record touches which its results do not rest on, and al
 """
 
 import sys
-from bisect import bisect_right
-from collections.abc import Sequence
 
 import numpy as np
 
+from beamloop.ledger.counting.all_epochs import AllEpochs
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.model.records import Author, Kind
@@ -21,13 +20,10 @@ Stretch = tuple[int, int, int]  # A run, and the first and the end of some frame
 
 
 class StaleWindows:
-    def __init__(self, entries_by_epoch: Sequence[EpochEntries], stored: BatchSet, last: Result) -> None:
+    def __init__(self, entries_by_epoch: AllEpochs, stored: BatchSet, last: Result) -> None:
         """The store's results rest on these batches, and end with this one."""
         self.stored = stored
-        self._entries_by_epoch, self._by_place = (
-            entries_by_epoch,
-            sorted(entries_by_epoch, key=lambda it: it.epoch.place),
-        )
+        self._entries_by_epoch = entries_by_epoch
         frames = last.edge.coverage.captured
         self._end = last.run, last.first_frame + frames - frames % entries_by_epoch[0].grid.window_frames
         self._known = set[Stretch]()
@@ -67,18 +63,18 @@ class StaleWindows:
                     )
 
     def _note_frames(self, run: int, frames: np.ndarray) -> None:
-        entries_by_epoch, at = self._by_place, 0
+        epochs, at = self._entries_by_epoch, 0
         while at < len(frames) and (run, frame := int(frames[at])) < self._end:
-            later = bisect_right(entries_by_epoch, (run, frame), key=lambda it: it.epoch.place)
+            later = epochs.index_at(run, frame) + 1
             end = sys.maxsize
-            if later and (epoch_entries := entries_by_epoch[later - 1]).epoch.run == run:
+            if later and (epoch_entries := epochs.at_place(later - 1)).epoch.run == run:
                 end = self._add(
                     epoch_entries,
                     frame - epoch_entries.epoch.first_frame,
                     frame + 1 - epoch_entries.epoch.first_frame,
                 )
-            if later < len(entries_by_epoch) and entries_by_epoch[later].epoch.run == run:
-                end = min(end, entries_by_epoch[later].epoch.first_frame)
+            if later < len(epochs) and epochs.at_place(later).epoch.run == run:
+                end = min(end, epochs.at_place(later).epoch.first_frame)
             at = int(np.searchsorted(frames, end))
 
     def _add(self, epoch_entries: EpochEntries, first: int, end: int) -> int:

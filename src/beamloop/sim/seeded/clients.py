@@ -49,7 +49,8 @@ class Clients:
             await asyncio.sleep(0.02)
 
     async def final(self) -> list[Json]:
-        results = await next(iter(self.feeds.values())).epochs()
+        feed = next(iter(self.feeds.values()))
+        results = await feed.some(range((await feed.current()).epoch + 1))
         return [msgspec.to_builtins(result) for result in results.values()]
 
     async def steer(self, client: str, until_t: float) -> None:

@@ -41,7 +41,8 @@ class Historian:
 
     async def _ask(self, feed: Feed) -> None:
         with suppress(Unreachable):
-            answer = {epoch: (result, feed.windows(epoch)) for epoch, result in (await feed.epochs()).items()}
+            found = await feed.some(range((await feed.current()).epoch + 1))
+            answer = {epoch: (result, found.windows(epoch)) for epoch, result in found.items()}
             t = self._world.now()
             for epoch, before in self._held.items():
                 changes = _steps_back(*before, *answer[epoch]) if epoch in answer else ["it vanished"]

@@ -3,8 +3,8 @@
 A jet that fades gives its highest yield at the first setting, whatever that is worth. So no setting is named while the
 moves themselves put an undecided rival ahead of the one with the highest yield.
 
-Every setting competes. The work stays small because a comparison is made only if it could end in the rival's favour,
-and is not made again until something that it rests on has changed.
+In a long shift, the newest epochs compete, and those with the highest certain yields. A comparison is made only if it
+could end in the rival's favour, and is not made again until something that it rests on has changed.
 """
 
 import math
@@ -30,6 +30,8 @@ _FIRST_TRIED = (
 )
 _NEAR = np.array([side * distance for distance in range(1, _FIRST_TRIED + 1) for side in (-1, 1)])
 
+NEWEST_CONTENDERS = HIGHEST_CONTENDERS = 1000
+_MOST_OUTCOMES = 10_000  # When full, the older half is forgotten.
 EVIDENCE_WORK = 100  # Of unpacking or comparing evidence, in units of about 5 microseconds.
 _LOOK_WORK, _RIVALS_A_WORK, _MOST_AT_ONCE = 20, 20, 8192
 
@@ -141,7 +143,10 @@ class Ranking:
 
     def search(self, field: Field, shift: Shift) -> Search:
         """None if an undecided rival may be better. In a circle of comparisons, the highest certain yield decides."""
-        ranked = field.numbers[np.argsort(-field.merits["certain_yield"][field.numbers], kind="stable")]
+        numbers = _contenders(field)
+        ranked = numbers[np.argsort(-field.merits["certain_yield"][numbers], kind="stable")]
+        if len(self._outcomes) > _MOST_OUTCOMES:
+            self._outcomes = dict(list(self._outcomes.items())[_MOST_OUTCOMES // 2 :])
         competes = np.zeros(max(len(field.merits), len(self._victors)) + _FIRST_TRIED, bool)
         competes[ranked], self._victors = True, with_room(self._victors, len(field.merits))
         for some in _in_parts(ranked):
@@ -230,6 +235,14 @@ class Ranking:
             return np.asarray(
                 (np.exp(lead) >= self._least_yield) & ((along == 0) | (is_sharper & has_enough) | has_more)
             )
+
+
+def _contenders(field: Field) -> Table:
+    older, newest = field.numbers[:-NEWEST_CONTENDERS], field.numbers[-NEWEST_CONTENDERS:]
+    if len(older) > HIGHEST_CONTENDERS:
+        highest = np.argpartition(-field.merits["certain_yield"][older], HIGHEST_CONTENDERS)
+        older = np.sort(older[highest[:HIGHEST_CONTENDERS]])
+    return np.concatenate([older, newest])
 
 
 def _in_parts(numbers: Table) -> Iterator[Table]:

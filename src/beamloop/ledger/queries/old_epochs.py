@@ -1,0 +1,55 @@
+"""Answers the API's questions about the results that have left the control store."""
+
+import asyncio
+from collections.abc import Callable
+
+from beamloop.errors import Refused
+from beamloop.ledger.publishing.old_results import Entries, OldResults
+from beamloop.ledger.queries.guard import guarded
+from beamloop.ledger.queries.messages import (
+    BegunAtQuery,
+    ChangedQuery,
+    EpochNumbers,
+    OldResultsAnswer,
+    OldResultsQuery,
+    TrialEpochsQuery,
+)
+from beamloop.net.calls import Router
+
+MOST_EPOCHS, MOST_BYTES = 400, 1 << 20  # In one answer, unless its first epoch alone is larger.
+EPOCHS_AT_ONCE = 20  # About two milliseconds.
+
+
+def answer_on_old_epochs(router: Router, old: OldResults, active: Callable[[], bool]) -> None:
+    """Only the active ledger is sure to have read every record of old results."""
+
+    def require_active() -> None:
+        if not active():
+            raise Refused("This ledger is a standby, or is catching up. Try again in a moment.")
+
+    async def results(query: OldResultsQuery, _: memoryview) -> OldResultsAnswer:
+        entries, size_bytes, count = Entries(), 0, 0
+        while count < min(len(query.epochs), MOST_EPOCHS) and size_bytes < MOST_BYTES:
+            if count % EPOCHS_AT_ONCE == 0:
+                await asyncio.sleep(0)
+                require_active()
+            entries |= (found := old.entries(query.epochs[count]))
+            size_bytes, count = size_bytes + sum(map(len, found.values())), count + 1
+        return OldResultsAnswer(count, entries)
+
+    async def changed(query: ChangedQuery, _: memoryview) -> EpochNumbers:
+        require_active()
+        return EpochNumbers(old.changed(query.first, query.end, query.since))
+
+    async def begun_at(query: BegunAtQuery, _: memoryview) -> EpochNumbers:
+        require_active()
+        return EpochNumbers(old.begun_at(query.moments_unix_s))
+
+    async def of_trials(query: TrialEpochsQuery, _: memoryview) -> EpochNumbers:
+        require_active()
+        return EpochNumbers(old.of_trials_around(query.epochs))
+
+    router.call(OldResultsQuery, guarded(results))
+    router.call(ChangedQuery, guarded(changed))
+    router.call(BegunAtQuery, guarded(begun_at))
+    router.call(TrialEpochsQuery, guarded(of_trials))

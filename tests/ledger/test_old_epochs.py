@@ -1,0 +1,218 @@
+"""Old epochs leave the control store and the ledgers' memory. They can still be read, changed and recovered."""
+
+import asyncio
+import gc
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters import snapshot
+from beamloop.api import epoch_lists
+from beamloop.api.feed import Feed
+from beamloop.config.members import OLD_EPOCHS_FORMAT, MemberList
+from beamloop.control.store import open_store
+from beamloop.ledger.counting import all_epochs
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.judging import judge
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.publishing import old_results, trimming
+from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
+from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
+from beamloop.ledger.recovery import catch_up
+from tests.ledger.hutch import Hutch
+from tests.ledger.test_failover import health
+
+RECENT, EPOCHS = 4, 24
+
+
+@pytest.fixture(autouse=True)
+def few_recent_epochs(monkeypatch):
+    monkeypatch.setattr(old_results, "RECENT_EPOCHS", RECENT)
+    monkeypatch.setattr(trimming, "LEAST_EPOCHS", 1)
+    monkeypatch.setattr(all_epochs, "CACHED_OLD_EPOCHS", 2)
+
+
+def ledgers(hutch):
+    return [node.name for node in hutch.cluster.nodes("ledger")]
+
+
+def raise_format(hutch):
+    for name in ledgers(hutch):
+        hutch.world.hosts[name].membership.members.learn(MemberList(stored_format=OLD_EPOCHS_FORMAT))
+
+
+async def in_memory(hutch, name):
+    return (await health(hutch, name)).gauges["epochs_in_memory"]
+
+
+async def until_put_away(hutch, most=RECENT):
+    async with asyncio.timeout(90):
+        for name in ledgers(hutch):
+            while await in_memory(hutch, name) > most:
+                await asyncio.sleep(1)
+
+
+async def grow_old(hutch, most=RECENT):
+    raise_format(hutch)
+    for _ in range(EPOCHS):
+        await asyncio.sleep(0.3)
+        hutch.change()
+    await until_put_away(hutch, most)
+
+
+async def stored_epochs(hutch):
+    return {epoch_of(key) for key in await hutch.store.scan(PREFIX + "epoch/", PREFIX + "windows/")}
+
+
+def new_feed(hutch):
+    hutch.host.spawn((feed := Feed(hutch.host, open_store(hutch.host, hutch.cluster))).run())
+    return feed
+
+
+async def check_viewers(hutch, feed):
+    """They get every closed epoch as it was last committed, in whole lists and in pages."""
+    closed = range(len(hutch.epochs) - 1)
+    await feed.current()
+    found = await feed.some(closed)
+    for number in closed:
+        assert found[number] == hutch.seen.results[number]
+        assert found.windows(number) == hutch.seen.windows(number)
+
+    async def listed(*arguments):
+        pieces = [piece async for piece in epoch_lists.listed(feed, *arguments)]
+        return [decode_result(encoded).epoch for piece in pieces for encoded in piece.values()]
+
+    assert await listed(0, 0, None) == list(range(len(hutch.epochs)))
+    assert await listed(5, 0, 9) == [4, 5, 6, 7, 8]
+    since = hutch.seen.results[10].version
+    assert await listed(0, since, 20) == [n for n in range(20) if hutch.seen.results[n].version > since]
+
+
+def test_only_recent_epochs_stay_in_the_store_and_in_memory():
+    hutch = Hutch()
+
+    async def story():
+        early = new_feed(hutch)
+        await grow_old(hutch)
+        assert len(await stored_epochs(hutch)) == len(early.recent) == RECENT
+        gc.collect()
+        # Each ledger has its recent ones, its cache, and the epoch in which pixels last expired.
+        assert sum(isinstance(each, EpochEntries) for each in gc.get_objects()) - before <= 2 * (RECENT + 4)
+        for feed in early, new_feed(hutch):
+            await check_viewers(hutch, feed)
+        with closing(open_store(hutch.host, hutch.cluster)) as store:
+            results = (await snapshot._read(hutch.host, hutch.cluster, store, None)).results
+        assert all(results[number] == hutch.seen.results[number] for number in range(EPOCHS))
+        await hutch.finish()
+
+    gc.collect()
+    before = sum(isinstance(each, EpochEntries) for each in gc.get_objects())
+    hutch.run(story)
+
+
+def test_nothing_leaves_the_store_while_an_earlier_build_may_read_it():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        for _ in range(10):
+            await asyncio.sleep(0.3)
+            hutch.change()
+        await asyncio.sleep(8)
+        assert len(await stored_epochs(hutch)) == 11
+
+    hutch.run(story)
+
+
+def test_a_late_frame_reaches_an_old_epoch_which_is_then_put_away_again():
+    hutch = Hutch()
+    hutch.unsent = lambda frames: (frames >= 5) & (frames < 25)
+
+    async def story():
+        feed = new_feed(hutch)
+        await grow_old(hutch)
+        await check_viewers(hutch, feed)
+        assert (await feed.epoch(0)).edge.missing == 20
+        await hutch.save(np.arange(5, 25))
+        await hutch.until(lambda: hutch.seen.results[0].edge.missing == 0)
+        assert (await feed.epoch(0)).edge.missing == 0
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        await until_put_away(hutch)
+        assert 0 not in await stored_epochs(hutch)
+        await check_viewers(hutch, feed)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("fault", ["takeover", "restart"])
+def test_a_takeover_or_a_restart_reads_no_old_epoch(monkeypatch, fault):
+    hutch, touched = Hutch(), set()
+    load, uphold = all_epochs.AllEpochs._load, Judge.uphold
+
+    async def story():
+        await grow_old(hutch)
+        compared = await hutch.ask(CompareQuery(20, 1), CompareAnswer)
+        monkeypatch.setattr(
+            all_epochs.AllEpochs, "_load", lambda epochs, n: touched.add(n) or load(epochs, n)
+        )
+        monkeypatch.setattr(Judge, "uphold", lambda own, it: touched.add(it.epoch) or uphold(own, it))
+        await asyncio.sleep(6)
+        for name in [hutch.active()] if fault == "takeover" else ledgers(hutch):
+            hutch.world.kill(name)
+            hutch.world.start(name)
+        await asyncio.sleep(8)
+        assert hutch.longest_stale_s() < 2
+        assert min(touched) >= EPOCHS - RECENT
+        assert await hutch.ask(CompareQuery(20, 1), CompareAnswer) == compared
+        assert (await hutch.ask(FrameQuery(1, 77), FrameAnswer)).story.state == "included"
+        await check_viewers(hutch, new_feed(hutch))
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("long_history", [False, True])
+@pytest.mark.parametrize("store_too", [False, True])
+def test_old_results_are_rebuilt_from_the_log(monkeypatch, long_history, store_too):
+    hutch = Hutch()
+    if long_history:
+        monkeypatch.setattr(catch_up, "LEAST_BATCHES", 50)
+
+    async def story():
+        await grow_old(hutch)
+        before, version = dict(hutch.seen.results), hutch.seen.head.version
+        for name in ledgers(hutch):
+            hutch.world.wipe(name)
+        if store_too:
+            hutch.world.wipe("store0")
+            await hutch.restart_sealed_store()
+        for name in ledgers(hutch):
+            hutch.world.start(name)
+        await hutch.until(lambda: hutch.seen.head.version > version + 100)
+        raise_format(hutch)
+        await until_put_away(hutch)
+        for number in range(EPOCHS - RECENT):
+            old, new = before[number], hutch.seen.results[number]
+            assert replace(new.edge, age_s=0, stale=False) == replace(old.edge, age_s=0, stale=False)
+            assert (new.state, new.verdict, new.remote.indexed) == ("final", old.verdict, old.remote.indexed)
+        await check_viewers(hutch, new_feed(hutch))
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_epochs_whose_hits_wait_for_the_centre_are_put_away_and_indexed_later(monkeypatch):
+    hutch = Hutch()
+    monkeypatch.setattr(judge, "MOST_AWAKE", 3)
+
+    async def story():
+        hutch.indexing = False
+        await grow_old(hutch, RECENT + 3)
+        hutch.world.kill(first := hutch.active())
+        hutch.world.start(first)
+        hutch.indexing = True
+        await hutch.finish()
+
+    hutch.run(story)
