@@ -39,7 +39,7 @@ def make_cluster(folder, rate_hz, edges, ledgers=1):
     return read_cluster(folder / "cluster.toml")
 
 
-def _serve_store(cluster):
+def serve_store(cluster):
     # Without agents in its cluster, the store does not wait for one to vouch for it.
     alone = replace(cluster, node=tuple(cluster.nodes("store")))
     uvloop.run(store_node.run(host_in(alone, "store0"), alone, alone.node[0]))
@@ -48,7 +48,7 @@ def _serve_store(cluster):
 @contextmanager
 def helpers(cluster, *calls):
     """Run the store, and each (function, *arguments), in a process of its own. Gives the store's process id."""
-    processes = [Process(target=call[0], args=call[1:]) for call in ((_serve_store, cluster), *calls)]
+    processes = [Process(target=call[0], args=call[1:]) for call in ((serve_store, cluster), *calls)]
     for process in processes:
         process.start()
     try:

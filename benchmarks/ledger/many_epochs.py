@@ -1,20 +1,20 @@
-"""A shift with a move every 2 s: memory, takeovers, and how long people wait for the page and the best setting.
+"""Five shifts with a move every 2 s: memory, takeovers, restarts and answers, in a young experiment and an old one.
 
-    python -m benchmarks.ledger.many_epochs --epochs 43000 --folder /dev/shm/shift
+    python -m benchmarks.ledger.many_epochs --ages 2000 216000 --folder /dev/shm/shifts
 
-Two ledgers, an API process and the store are real. The edge logs are the stand-ins of made_up_log.py, and this program
-writes the map. The shift goes by as fast as its results turn final, and then goes on in real time, with its moves.
-It is cut short after `--within` seconds. A folder that holds a shift already is carried on.
-Every epoch's counts are checked against the truth.
+Two edge nodes, two ledgers, an API process and the control store are real. This program stands in for the detector, the
+agent and the centre: it saves made-up frames and outcomes on the edge nodes, and writes the epoch map. Up to each age,
+the shift goes by as fast as its results turn final. It then goes on in real time, with its moves, and is measured.
+A folder that holds a shift already is carried on. The counts of a thousand epochs are checked against the truth.
 """
 
 import argparse
 import asyncio
 import json
-import multiprocessing
 import sys
 import time
-from contextlib import closing, suppress
+from contextlib import aclosing, closing, suppress
+from multiprocessing import get_context
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -23,192 +23,302 @@ import numpy as np
 import uvloop
 
 from beamloop.config.file import read_cluster
-from beamloop.control.epoch_map import WATERMARK_KEY, map_writes
+from beamloop.config.members import NEWEST_FORMAT, MemberList
+from beamloop.control.epoch_map import WATERMARK_KEY, EpochMap, map_writes
+from beamloop.control.members.protocol import MembersTold, TellMembers
 from beamloop.control.store import open_store
 from beamloop.deploy.supervisor import Supervisor
-from beamloop.errors import Unreachable
+from beamloop.errors import BeamloopError
+from beamloop.ledger.publishing import published
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.net.access import host_in
-from benchmarks.ledger.ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until
-from benchmarks.ledger.made_up_log import Shift, serve_log
+from beamloop.model.results import Result
+from beamloop.net.access import folder_of, host_in
+from beamloop.net.calls import Caller
+from beamloop.storage.client import LogClient
+from benchmarks.ledger.ledger_rig import Truth, cpu_s, make_cluster, memory_mb, serve_store, until
 
 MOVE_EVERY_S, STEADY_S = 2.0, 1.7
-AHEAD_EPOCHS = 200  # The detector stays so far ahead of the oldest result that is not final.
+AHEAD_EPOCHS, EPOCHS_A_STEP = 200, 40  # The detector stays so far ahead of the oldest result that is not final.
 BEGAN_UNIX_S = 1.8e9
 
 
-class Beamline:
-    """Writes the epoch map, and tells the logs how many frames they hold."""
+class Watcher:
+    """Follows the published results, and keeps only what this benchmark asks of them."""
 
-    def __init__(self, options, saved, watcher):
-        self.final = 0  # The epochs before this one have final results.
-        self._options, self._saved, self._watcher = options, saved, watcher
+    def __init__(self):
+        self.head, self.final, self.longest_gap_s = None, None, 0.0  # All epochs before `final` have been final.
+        self._finals = set()
+
+    async def run(self, store):
+        heard_at = time.monotonic()
+        async with aclosing(store.watch(published.PREFIX)) as updates:
+            async for update in updates:
+                if not (head := update.entries.get(published.HEAD_KEY)):
+                    continue
+                self.head = published.decode_head(head)
+                self.longest_gap_s = max(self.longest_gap_s, time.monotonic() - heard_at)
+                heard_at, self.final = time.monotonic(), max(self.final or 0, self.head.old_before)
+                for key, value in update.entries.items():
+                    is_result = value and key.startswith(published.RESULTS_PREFIX)
+                    if is_result and published.decode_result(value).state == "final":
+                        self._finals.add(published.epoch_of(key))
+                while self.final in self._finals:
+                    self._finals.remove(self.final)
+                    self.final += 1
+
+
+class Beamline:
+    """Saves the frames and their outcomes, and then writes the epoch map."""
+
+    def __init__(self, options, watcher):
+        self.hurry_to = 0  # An epoch.
+        self.truth = Truth(options.seed, options.hits, options.rate)
+        self._rate_hz, self._watcher = options.rate, watcher
 
     def first_frame(self, number):
-        return round((number // 2 * MOVE_EVERY_S + number % 2 * STEADY_S) * self._options.rate)
+        return round((number // 2 * MOVE_EVERY_S + number % 2 * STEADY_S) * self._rate_hz)
 
     def epoch(self, number, *, closed):
         first, end = self.first_frame(number), self.first_frame(number + 1) if closed else None
-        kind, times = (
-            ("steady", "transition")[number % 2],
-            ((first, BEGAN_UNIX_S + first / self._options.rate),),
-        )
+        kind, times = ("steady", "transition")[number % 2], ((first, BEGAN_UNIX_S + first / self._rate_hz),)
         return Epoch(number, kind, 1, first, end, {"jet_um": float((number + 1) // 2)}, frame_times=times)
 
-    async def run(self, store, mark):
-        options, step, ticked = self._options, Shift(self._options).batch_frames, time.monotonic()
-        current, captured = max(int(mark.frame / options.rate / MOVE_EVERY_S) * 2, 0), mark.frame
-        current += self.first_frame(current + 1) <= captured
+    async def run(self, store, log):
+        stored = await patiently(lambda: store.get(WATERMARK_KEY))
+        mark = msgspec.json.decode(stored, type=Watermark) if stored else Watermark(1, 0, 0, 0, 0)
+        current, saved, due = int(mark.frame / self._rate_hz / MOVE_EVERY_S) * 2, mark.frame, float(mark.frame)
+        current += self.first_frame(current + 1) <= saved
+        ticked = time.monotonic()
         for beat in range(mark.beat + 1, 10**9):
-            while self._watcher.is_final(self.final):
-                self.final += 1
-            ahead = self.first_frame(min(options.epochs, self.final + AHEAD_EPOCHS, current + 20))
-            captured = max(ahead, captured + round(options.rate * (time.monotonic() - ticked)))
-            self._saved.value, ticked, closed = captured // step * step, time.monotonic(), []
-            while self.first_frame(current + 1) <= captured:
+            ahead = min(self.hurry_to, (self._watcher.final or 0) + AHEAD_EPOCHS)
+            due += self._rate_hz * (time.monotonic() - ticked)
+            if ahead >= min(current + EPOCHS_A_STEP, self.hurry_to):
+                due = max(due, self.first_frame(min(ahead, current + EPOCHS_A_STEP)))
+            ticked, closed = time.monotonic(), []
+            frames = np.arange(saved, min(int(due), self.first_frame(current + 100)))
+            if len(frames):
+                await self._save(log, frames)
+                saved = int(frames[-1]) + 1
+            while self.first_frame(current + 1) <= saved:
                 closed.append(self.epoch(current, closed=True))
                 current += 1
-            epochs = [*closed, self.epoch(current, closed=False)]
-            writes = map_writes(epochs, Watermark(1, captured, captured, 0, beat))
+            mark = Watermark(1, saved, saved, time.monotonic() - ticked, beat)
+            writes = map_writes([*closed, self.epoch(current, closed=False)], mark)
             await patiently(lambda writes=writes: store.commit({}, writes))
-            await asyncio.sleep(0.02 if current < options.epochs else 0.05)
+            await asyncio.sleep(0.01 if current < self.hurry_to else 0.05)
+
+    async def _save(self, log, frames):
+        hits = frames[self.truth.draw(frames) < 1]
+        batches = [self.truth.frames(frames), *([self.truth.outcomes(hits)] if len(hits) else [])]
+        await asyncio.gather(*(patiently(lambda records=records: log.save(records)) for records in batches))
+
+
+async def keep_packing(host, store):
+    """As the agent does."""
+    known = EpochMap()
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(known.follow(host, store))
+        while hasattr(known, "packing_writes"):
+            with suppress(BeamloopError):
+                while writes := await known.packing_writes(store, 500):
+                    await store.commit({}, writes)
+                    await asyncio.sleep(0.01)
+            await asyncio.sleep(0.2)
+
+
+async def keep_telling_the_format(host, cluster):
+    """As the agent does."""
+    callers = [Caller(host, node.address) for node in cluster.nodes("ledger")]
+    while True:
+        for caller in callers:
+            with suppress(BeamloopError):
+                await caller.call(TellMembers(MemberList(stored_format=NEWEST_FORMAT)), MembersTold, timeout_s=1)
+        await asyncio.sleep(1)
 
 
 async def patiently(call):
     while True:
-        with suppress(Unreachable):
+        with suppress(BeamloopError):
             return await call()
         await asyncio.sleep(0.1)
 
 
-def timed_get(url):
-    began = time.monotonic()
-    try:
-        with urlopen(url, timeout=60) as answer:
-            body = answer.read()
-    except OSError as error:
-        print(url, error)
-        body = b""
-    return time.monotonic() - began, body
+class Bench:
+    def __init__(self, cluster, options, supervisor):
+        self.watcher = Watcher()
+        self.beamline = Beamline(options, self.watcher)
+        self._cluster, self._options, self._supervisor = cluster, options, supervisor
+        self._url = f"http://{cluster.nodes('api')[0].address}"
+        self._nodes = [*cluster.nodes("edge"), *cluster.nodes("ledger"), *cluster.nodes("api")]
+        self._store = None
 
+    def start_store(self):
+        self._store = get_context("spawn").Process(target=serve_store, args=(self._cluster,))
+        self._store.start()
 
-async def time_page(url, watcher, pids, seconds):
-    """Open the page, and then ask each second for what it asks."""
-    api = f"{url}/api/v1"
-    took_s, body = await asyncio.to_thread(timed_get, f"{api}/cards")
-    print(f"all cards: {took_s:.2f} s, {len(body) / 1e6:.0f} MB")
-    times, version, before = {}, watcher.head.version, {name: cpu_s(pid) for name, pid in pids.items()}
-    began, watcher.longest_gap_s = time.monotonic(), 0.0
-    while time.monotonic() < began + seconds:
-        epoch, since, version = watcher.current.epoch // 2 * 2, version, watcher.head.version
-        paths = {
-            "cards": f"cards?since={since}",
-            "timeline": "timeline?seconds=300",
-            "history": f"history?from_unix_s={BEGAN_UNIX_S + epoch - 300}&to_unix_s={BEGAN_UNIX_S + epoch}",
-            "summary": f"epochs/{epoch}/summary",
-        }
-        for name, path in paths.items():
-            took_s, body = await asyncio.to_thread(timed_get, f"{api}/{path}")
-            times.setdefault(name, []).append(took_s)
-        await asyncio.sleep(1)
-    shares = {name: (cpu_s(pid) - before[name]) / (time.monotonic() - began) for name, pid in pids.items()}
-    print(*(f"{name} {np.median(its):.3f} s (most {max(its):.3f})" for name, its in times.items()), sep=", ")
-    print("cores:", ", ".join(f"{name} {share:.2f}" for name, share in shares.items()))
-    print(
-        f"commits at most {watcher.longest_gap_s:.2f} s apart; best epoch {body and json.loads(body)['best_epoch']}"
-    )
+    def kill_store(self):
+        self._store.kill()
+        self._store.join()
 
+    @property
+    def pids(self):
+        return {name: process.pid for name, process in self._supervisor.processes.items()} | {"store": self._store.pid}
 
-async def time_epochs_command(url):
-    for more in ([], ["--last", "50"]):
-        began, command = time.monotonic(), ["-m", "beamloop", "epochs", "--url", url, *more]
-        process = await asyncio.create_subprocess_exec(
-            sys.executable, *command, stdout=asyncio.subprocess.PIPE
-        )
-        lines = (await process.communicate())[0].count(b"\n")
-        print(" ".join(["epochs", *more]) + f": {time.monotonic() - began:.2f} s, {lines} lines")
-
-
-async def time_takeover(supervisor, cluster, watcher):
-    leader = next(node for node in cluster.nodes("ledger") if node.address == watcher.head.ledger)
-    began = time.monotonic()
-    await supervisor.stop(leader.name, kill=True)
-    await until(lambda: watcher.head.ledger != leader.address and not watcher.current.edge.stale)
-    print(f"leader killed: fresh after {time.monotonic() - began:.2f} s", end="", flush=True)
-    await until(lambda: watcher.current.best_epoch is not None)
-    print(f", names a best setting after {time.monotonic() - began:.2f} s")
-
-
-async def measure(cluster, options, saved, store_pid):
-    watcher, host, api = Watcher(), host_in(cluster, "bench"), cluster.nodes("api")[0]
-    beamline = Beamline(options, saved, watcher)
-    async with Supervisor(options.folder / "cluster.toml") as supervisor, asyncio.TaskGroup() as group:
-        with closing(open_store(host, cluster)) as store:
-            stored = await patiently(lambda: store.get(WATERMARK_KEY))
-            mark = msgspec.json.decode(stored, type=Watermark) if stored else Watermark(1, 0, 0, 0, 0)
-            tasks = [group.create_task(watcher.run(store)), group.create_task(beamline.run(store, mark))]
-            supervisor.start_all([*cluster.nodes("ledger"), api])
-            pids = {name: it.pid for name, it in supervisor.processes.items()} | {"store": store_pid}
-            began = time.monotonic()
-
-            def report():
-                used = (f"{name} {memory_mb(pid):.0f} MB, {cpu_s(pid):.0f} s" for name, pid in pids.items())
-                print(
-                    f"{beamline.final} epochs after {time.monotonic() - began:.0f} s:",
-                    "; ".join(used),
-                    flush=True,
-                )
-
+    async def grow_to(self, age):
+        """With one ledger, since the other can copy its checkpoint."""
+        self._start_those_stopped(self._cluster.nodes("ledger")[1:])
+        await until(lambda: self.watcher.final is not None, 600)
+        began, self.beamline.hurry_to = time.monotonic(), age
+        while self.watcher.final < age:
             with suppress(TimeoutError):
-                for end in range(options.epochs // 20, options.epochs + 1, options.epochs // 20):
-                    if beamline.first_frame(end) > mark.frame:
-                        await until(
-                            lambda end=end: beamline.final >= end, began + options.within - time.monotonic()
-                        )
-                        report()
-            options.epochs = beamline.final
-            for node in cluster.nodes("ledger"):
-                while not ((health := await supervisor.health(node)) and health.ready):
-                    await asyncio.sleep(0.2)
-            report()
-            await asyncio.sleep(options.settle)
-            await time_page(f"http://{api.address}", watcher, pids, options.seconds)
-            await time_epochs_command(f"http://{api.address}")
-            report()
-            await time_takeover(supervisor, cluster, watcher)
-            for task in tasks:
-                task.cancel()
+                await until(lambda: self.watcher.final >= age, 20)
+            self._say_memory(f"after {time.monotonic() - began:.0f} s")
+        self._start_those_stopped([])
+        await self._until_ready()
+
+    async def measure(self):
+        await self._time_restart()
+        await self._until_ready()
+        await asyncio.sleep(self._options.settle)
+        await self._time_answers()
+        self._say_memory("running")
+        sizes = {name: folder_of(self._cluster, name).rglob("*") for name in ("store0", "ledger0", "edge0")}
+        print("disks:", *(f"{n} {sum(f.stat().st_size for f in fs) / 1e6:.0f} MB" for n, fs in sizes.items()))
+        for _ in range(3):
+            await self._time_takeover()
+            await self._until_ready()
+            await asyncio.sleep(5)
+        await self._check_counts()
+
+    def _start_those_stopped(self, but):
+        for node in self._nodes:
+            if node not in but and node.name not in self._supervisor.processes:
+                self._supervisor.start_all([node])
+
+    async def _until_ready(self):
+        for node in self._nodes:
+            while not ((health := await self._supervisor.health(node)) and health.ready):
+                await asyncio.sleep(0.2)
+
+    def _say_memory(self, when):
+        used = (f"{name} {memory_mb(pid):.0f} MB" for name, pid in self.pids.items())
+        print(f"{self.watcher.final} epochs, {when}:", ", ".join(used), flush=True)
+
+    async def _get(self, path):
+        def get():
+            with urlopen(f"{self._url}/api/v1/{path}", timeout=60) as answer:
+                return answer.read()
+
+        return await asyncio.to_thread(get)
+
+    async def _command(self, *words):
+        command = [sys.executable, "-m", "beamloop", *words, "--url", self._url]
+        process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.DEVNULL)
+        if await process.wait() not in (0, 1):  # Without an agent, `status` has an alarm.
+            raise SystemExit(f"{command} failed.")
+
+    async def _until_fresh(self, since):
+        """Until a viewer gets a result with frames that were taken after this moment."""
+        while True:
+            with suppress(OSError):
+                age_s = json.loads(await self._get("epochs/current"))["edge"]["age_s"]
+                if age_s < min(1, time.monotonic() - since):
+                    return
+            await asyncio.sleep(0.02)
+
+    async def _time_restart(self):
+        await asyncio.gather(*(self._supervisor.stop(node.name, kill=True) for node in self._nodes))
+        self.kill_store()
+        began = time.monotonic()
+        self.start_store()
+        self._supervisor.start_all(self._nodes)
+        await self._until_fresh(began)
+        print(f"every process killed: fresh after {time.monotonic() - began:.1f} s", flush=True)
+
+    async def _time_takeover(self):
+        leader = next(node for node in self._nodes if node.address == self.watcher.head.ledger)
+        began = time.monotonic()
+        await self._supervisor.stop(leader.name, kill=True)
+        await self._until_fresh(began)
+        print(f"leading ledger killed: fresh after {time.monotonic() - began:.2f} s", flush=True)
+        self._supervisor.start(leader.name)
+
+    async def _time_answers(self):
+        times, random = {}, np.random.default_rng(self._options.seed)
+        before, began = {name: cpu_s(pid) for name, pid in self.pids.items()}, time.monotonic()
+        self.watcher.longest_gap_s = 0.0
+        for _ in range(self._options.rounds):
+            newest = self.watcher.head.current.epoch // 2 * 2
+            one, other = (2 * int(half) for half in random.integers(100, newest // 2 - 300, 2))
+            now_unix_s = BEGAN_UNIX_S + newest
+            questions = {
+                "beamloop status": lambda: self._command("status"),
+                "beamloop epochs --last 50": lambda: self._command("epochs", "--last", "50"),
+                "beamloop compare": lambda a=one, b=newest: self._command("compare", str(a), str(b)),
+                "the newest 100 epochs": "epochs?last=100",
+                "100 old epochs": f"epochs?last=100&before={other}",
+                "a comparison of two old epochs": f"epochs/{one}/against/{other}",
+                "the dashboard's first cards": "cards?last=1500",
+                "its timeline": "timeline?seconds=300",
+                "its summary": f"epochs/{newest}/summary",
+                "the history of all shifts": f"history?from_unix_s={BEGAN_UNIX_S}&to_unix_s={now_unix_s}",
+            }
+            for name, question in questions.items():
+                asked = time.monotonic()
+                await (self._get(question) if isinstance(question, str) else question())
+                times.setdefault(name, []).append(time.monotonic() - asked)
+            await asyncio.sleep(1)
+        for name, took_s in times.items():
+            print(f"{name}: {1000 * np.median(took_s):.0f} ms (most {1000 * max(took_s):.0f})")
+        shares = {name: (cpu_s(pid) - before[name]) / (time.monotonic() - began) for name, pid in self.pids.items()}
+        print("cores:", ", ".join(f"{name} {share:.2f}" for name, share in shares.items()))
+        print(f"commits at most {self.watcher.longest_gap_s:.2f} s apart", flush=True)
+
+    async def _check_counts(self):
+        for before in np.linspace(100, self.watcher.final, 10, dtype=int).tolist():
+            results = msgspec.json.decode(await self._get(f"epochs?last=100&before={before}"), type=list[Result])
+            if [result.epoch for result in results] != list(range(before - 100, before)):
+                raise SystemExit(f"The page before epoch {before} is not whole.")
+            for result in results:
+                self.beamline.truth.check(result)
+        print("the counts of 1,000 epochs are right", flush=True)
+
+
+async def run(cluster, options):
+    host = host_in(cluster, "bench")
+    async with Supervisor(options.folder / "cluster.toml") as supervisor, asyncio.TaskGroup() as group:
+        (bench := Bench(cluster, options, supervisor)).start_store()
+        with closing(open_store(host, cluster)) as store, closing(LogClient(host, cluster.nodes("edge"))) as log:
+            works = (
+                bench.watcher.run(store),
+                bench.beamline.run(store, log),
+                keep_packing(host, store),
+                keep_telling_the_format(host, cluster),
+            )
+            tasks = [group.create_task(work) for work in works]
+            try:
+                for age in options.ages:
+                    await bench.grow_to(age)
+                    await bench.measure()
+            finally:
+                bench.kill_store()
+                for task in tasks:
+                    task.cancel()
         if supervisor.crashes:
             raise SystemExit(f"A node crashed: {supervisor.crashes}")
-    truth = Truth(options.seed, options.hits, options.rate)
-    for number in range(beamline.final):
-        truth.check(watcher.results[number])
-    print(f"the counts of all {beamline.final} final epochs are right")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {
-        "epochs": 43_000,
-        "rate": 500,
-        "hits": 0.1,
-        "settle": 10.0,
-        "seconds": 20.0,
-        "seed": 1,
-        "within": 3600.0,
-    }
-    for name, default in defaults.items():
+    parser.add_argument("--ages", type=int, nargs="+", default=[2000, 216_000], help="in epochs")
+    for name, default in {"rate": 40, "hits": 0.1, "settle": 20.0, "rounds": 7, "seed": 1}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
-    parser.set_defaults(answered=1.0)
     parser.add_argument("--folder", type=Path, required=True, help="for the nodes' disks")
-    options, saved = parser.parse_args(), multiprocessing.Value("q", 0)
+    options = parser.parse_args()
     options.folder.mkdir(exist_ok=True)
     if not (file := options.folder / "cluster.toml").exists():
         make_cluster(options.folder, options.rate, edges=2, ledgers=2)
-    cluster = read_cluster(file)
-    logs = [(serve_log, cluster, node, options, saved) for node in cluster.nodes("edge")]
-    with helpers(cluster, *logs) as store_pid:
-        uvloop.run(measure(cluster, options, saved, store_pid))
+    uvloop.run(run(read_cluster(file), options))
 
 
 if __name__ == "__main__":
