@@ -3,7 +3,7 @@
 `fold` never awaits, so whoever reads the epochs, or copies them, finds entries, slices and review in agreement.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import RECORDS_KEPT_S
@@ -73,7 +73,7 @@ class LedgerState:
         self.join.expire(progress.expired)
         self.join.expire_pixels(progress.pixels_expired)
 
-    def apply_map(self, epochs: list[Epoch]) -> None:
+    def apply_map(self, epochs: Sequence[Epoch]) -> None:
         """For `EpochMap.follow`."""
         self.join.apply_map(epochs, mark := self.map.watermark)
         self.join.leave_out(self.map.left_out)
