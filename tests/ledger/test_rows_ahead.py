@@ -312,7 +312,12 @@ def test_a_first_copy_whose_rows_had_not_gone_ahead_does_not_count_as_two_after_
 
 
 @pytest.mark.parametrize(
-    "fault", ["the store and the ledger lose their disks", "the rows fill many portions"]
+    "fault",
+    [
+        "the store and the ledger lose their disks",
+        "the rows fill many portions",
+        "the store and the ledger lose their disks, and the portions take long",
+    ],
 )
 def test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_remembered(monkeypatch, fault):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
@@ -320,6 +325,8 @@ def test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_rem
     monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))  # As on a full network.
     if "portions" in fault:
         monkeypatch.setattr(single_copies, "PORTION_BYTES", 1)
+    if "long" in fault:
+        monkeypatch.setattr(single_copies, "REPLACE_FOR_S", 0)
 
     async def story():
         hutch.unsent = lambda frames: np.isin(frames, AHEAD)
@@ -341,6 +348,30 @@ def test_first_copies_do_not_count_as_two_however_many_they_are_or_little_is_rem
         after = hutch.seen.results[0].edge
         assert after.coverage.included == before.coverage.included + len(AHEAD)
         assert after.pixels == PixelCopies(two=before.pixels.two, one=len(AHEAD_HITS))
+
+    hutch.run(story)
+
+
+def test_first_copies_that_a_new_leader_has_no_time_for_are_left_to_repair(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(single_copies, "REPLACE_FOR_S", 0)
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+        await hutch.until(lambda: hutch.captured > AHEAD[-1])
+        hutch.change()
+        await asyncio.sleep(1)
+        before = hutch.seen.results[0].edge
+        await writers[0].keep([frame_records(AHEAD)], apart=False)
+        hutch.world.kill(holder := writers[0]._host.name)
+        hutch.world.start(holder)
+        hutch.world.kill("store0")
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(6)
+        after = hutch.seen.results[0].edge
+        assert (after.coverage.included, after.pixels.two) == (before.coverage.included, before.pixels.two)
 
     hutch.run(story)
 

@@ -30,7 +30,7 @@ from beamloop.storage.copies import enough_answered
 
 LOOK_EVERY_S = 0.1
 ASK_EVERY_S = 1.0
-REPLACE_FOR_S = 10.0  # A takeover spends about so long at most on saving the rows of single copies.
+REPLACE_FOR_S = 10.0  # After so long, a takeover leaves to repair the single copies that cannot have counted.
 PORTION_BYTES = 4 << 20
 PORTION_WITHIN_S = 2.0  # To read one portion, and again to save it.
 BRIEF_SAVE_S = 0.5  # To save it, if its frames count either way. Results are stale meanwhile.
@@ -70,11 +70,11 @@ class SingleCopies:
     async def replaced_by_rows(self, single: BatchSet, *, may_have_counted: bool) -> BatchSet:
         """Save the rows of these batches on two nodes, and return the batches that must count from now on.
 
-        Those are the new batches of rows, the batches without hits, and any that there was no time to read. If rows
-        cannot be saved, their frames are left to repair, unless a forgotten result `may_have_counted` them.
+        Those are the new batches of rows, and the batches without hits. Frames whose rows are not saved are left to
+        repair, unless a forgotten result `may_have_counted` them.
         """
         to_count, unread = single.copy(), single.copy()
-        until = self._host.now() + REPLACE_FOR_S
+        until = math.inf if may_have_counted else self._host.now() + REPLACE_FOR_S
         save_within_s = BRIEF_SAVE_S if may_have_counted else PORTION_WITHIN_S
         while unread and self._host.now() < until:
             if not (portion := await self._read_portion(unread)):
@@ -94,7 +94,7 @@ class SingleCopies:
                     for batch, records in tables.items():
                         await self._note(batch, records)
         self._tell_entries_by_epoch()
-        return to_count
+        return to_count if may_have_counted else to_count - unread
 
     async def _read_portion(self, wanted: BatchSet) -> dict[BatchId, Records]:
         """The tables of as many of these batches as one new batch of rows should hold."""
