@@ -38,7 +38,10 @@ from beamloop.storage.client import LogClient
 from benchmarks.ledger.ledger_rig import Truth, cpu_s, make_cluster, memory_mb, serve_store, until
 
 MOVE_EVERY_S, STEADY_S = 2.0, 1.7
-AHEAD_EPOCHS, EPOCHS_A_STEP = 200, 40  # The detector stays so far ahead of the oldest result that is not final.
+AHEAD_EPOCHS, EPOCHS_A_STEP = (
+    200,
+    40,
+)  # The detector stays so far ahead of the oldest result that is not final.
 BEGAN_UNIX_S = 1.8e9
 
 
@@ -46,7 +49,11 @@ class Watcher:
     """Follows the published results, and keeps only what this benchmark asks of them."""
 
     def __init__(self):
-        self.head, self.final, self.longest_gap_s = None, None, 0.0  # All epochs before `final` have been final.
+        self.head, self.final, self.longest_gap_s = (
+            None,
+            None,
+            0.0,
+        )  # All epochs before `final` have been final.
         self._finals = set()
 
     async def run(self, store):
@@ -86,7 +93,11 @@ class Beamline:
     async def run(self, store, log):
         stored = await patiently(lambda: store.get(WATERMARK_KEY))
         mark = msgspec.json.decode(stored, type=Watermark) if stored else Watermark(1, 0, 0, 0, 0)
-        current, saved, due = int(mark.frame / self._rate_hz / MOVE_EVERY_S) * 2, mark.frame, float(mark.frame)
+        current, saved, due = (
+            int(mark.frame / self._rate_hz / MOVE_EVERY_S) * 2,
+            mark.frame,
+            float(mark.frame),
+        )
         current += self.first_frame(current + 1) <= saved
         ticked = time.monotonic()
         for beat in range(mark.beat + 1, 10**9):
@@ -132,7 +143,9 @@ async def keep_telling_the_format(host, cluster):
     while True:
         for caller in callers:
             with suppress(BeamloopError):
-                await caller.call(TellMembers(MemberList(stored_format=NEWEST_FORMAT)), MembersTold, timeout_s=1)
+                await caller.call(
+                    TellMembers(MemberList(stored_format=NEWEST_FORMAT)), MembersTold, timeout_s=1
+                )
         await asyncio.sleep(1)
 
 
@@ -162,7 +175,9 @@ class Bench:
 
     @property
     def pids(self):
-        return {name: process.pid for name, process in self._supervisor.processes.items()} | {"store": self._store.pid}
+        return {name: process.pid for name, process in self._supervisor.processes.items()} | {
+            "store": self._store.pid
+        }
 
     async def grow_to(self, age):
         """With one ledger, since the other can copy its checkpoint."""
@@ -270,13 +285,17 @@ class Bench:
             await asyncio.sleep(1)
         for name, took_s in times.items():
             print(f"{name}: {1000 * np.median(took_s):.0f} ms (most {1000 * max(took_s):.0f})")
-        shares = {name: (cpu_s(pid) - before[name]) / (time.monotonic() - began) for name, pid in self.pids.items()}
+        shares = {
+            name: (cpu_s(pid) - before[name]) / (time.monotonic() - began) for name, pid in self.pids.items()
+        }
         print("cores:", ", ".join(f"{name} {share:.2f}" for name, share in shares.items()))
         print(f"commits at most {self.watcher.longest_gap_s:.2f} s apart", flush=True)
 
     async def _check_counts(self):
         for before in np.linspace(100, self.watcher.final, 10, dtype=int).tolist():
-            results = msgspec.json.decode(await self._get(f"epochs?last=100&before={before}"), type=list[Result])
+            results = msgspec.json.decode(
+                await self._get(f"epochs?last=100&before={before}"), type=list[Result]
+            )
             if [result.epoch for result in results] != list(range(before - 100, before)):
                 raise SystemExit(f"The page before epoch {before} is not whole.")
             for result in results:
@@ -288,7 +307,10 @@ async def run(cluster, options):
     host = host_in(cluster, "bench")
     async with Supervisor(options.folder / "cluster.toml") as supervisor, asyncio.TaskGroup() as group:
         (bench := Bench(cluster, options, supervisor)).start_store()
-        with closing(open_store(host, cluster)) as store, closing(LogClient(host, cluster.nodes("edge"))) as log:
+        with (
+            closing(open_store(host, cluster)) as store,
+            closing(LogClient(host, cluster.nodes("edge"))) as log,
+        ):
             works = (
                 bench.watcher.run(store),
                 bench.beamline.run(store, log),
