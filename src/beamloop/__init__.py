@@ -11,6 +11,7 @@ _MODULE_OF = {
     "InputError": "errors",
     "read_geometry": "science.geometry",
     "Jungfrau": "science.calibration",
+    "BurstCalibration": "science.calibration",
     "Reducer": "science.reducer",
     "read_cell": "science.cell",
     "Indexer": "science.indexing",
