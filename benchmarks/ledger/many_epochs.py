@@ -27,6 +27,7 @@ from beamloop.config.members import NEWEST_FORMAT, MemberList
 from beamloop.control.epoch_map import WATERMARK_KEY, EpochMap, map_writes
 from beamloop.control.members.protocol import MembersTold, TellMembers
 from beamloop.control.store import open_store
+from beamloop.deploy.joining import found_if_alone
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError
 from beamloop.ledger.publishing import published
@@ -304,6 +305,7 @@ class Bench:
 
 
 async def run(cluster, options):
+    found_if_alone(cluster, cluster.nodes("store")[0])
     host = host_in(cluster, "bench")
     async with Supervisor(options.folder / "cluster.toml") as supervisor, asyncio.TaskGroup() as group:
         (bench := Bench(cluster, options, supervisor)).start_store()
