@@ -28,18 +28,20 @@ T = TypeVar("T")
 FILE_NAME = "epochs.sqlite"
 CACHED_VALUES = 600  # Of each mapping. When full, the one that was used longest ago goes.
 CHUNK_BYTES = 64 << 10  # A set or a column is saved in such chunks, and only those that have changed.
+BLOCK_ROWS, CACHED_BLOCKS = 128, 96  # Of a paged column.
 _HEADER = "header", 0
 
 
 class _Header(msgspec.Struct):
     meaning: str
-    sizes: dict[str, int]  # The bytes of each set and column.
+    sizes: dict[str, tuple[int, int]]  # The bytes of each set and column: in one row, and in all.
 
 
 class _Bytes:
     """The memory of a set or a column. It is replaced when it grows, so that arrays which view it stay valid."""
 
-    def __init__(self) -> None:
+    def __init__(self, row_bytes: int = 1) -> None:
+        self.row_bytes = row_bytes
         self.data = bytearray()
         self.saved: dict[int, int] = {}  # The hash of each chunk on the disk.
 
@@ -210,6 +212,33 @@ class StoredSequence(Sequence[T], Generic[T]):
         self._values[len(self)] = value
 
 
+class PagedColumn:
+    """Like a `Column`, for rows that are too wide to stay in memory. They lie on the disk, in blocks."""
+
+    def __init__(self, blocks: StoredMapping[bytes], dtype: DTypeLike) -> None:
+        self._blocks, self._dtype = blocks, np.dtype(dtype)
+
+    def block(self, index: int) -> Table:
+        """The `BLOCK_ROWS` rows from `index * BLOCK_ROWS` on, not to be changed."""
+        return np.frombuffer(self._blocks.get(index) or bytes(BLOCK_ROWS * self._dtype.itemsize), self._dtype)
+
+    def take(self, numbers: Table) -> Table:
+        """The rows of these epochs, which are in rising order."""
+        parts = (self.block(index)[places] for index, places in by_block(numbers))
+        return np.concatenate([np.zeros(0, self._dtype), *parts])
+
+    def __setitem__(self, number: int, row: Any) -> None:
+        index, place = divmod(number, BLOCK_ROWS)
+        (block := self.block(index).copy())[place] = row
+        self._blocks[index] = block.tobytes()
+
+
+def by_block(numbers: Table) -> Iterator[tuple[int, Table]]:
+    """For epochs in rising order: each block of a paged column, with their places in it."""
+    indices, starts = np.unique(numbers // BLOCK_ROWS, return_index=True)
+    return zip(indices.tolist(), np.split(numbers % BLOCK_ROWS, starts)[1:], strict=True)
+
+
 class EpochStore:
     """Without a disk, all stays in memory. Containers may be made before `open` or after it, but not used before."""
 
@@ -245,7 +274,15 @@ class EpochStore:
         ]
 
     def column(self, name: str, dtype: DTypeLike) -> Column:
-        return Column(self._memories.setdefault(f"column {name}", _Bytes()), dtype)
+        return Column(self._memory(f"column {name}", np.dtype(dtype).itemsize), dtype)
+
+    def paged_column(self, name: str, dtype: DTypeLike) -> PagedColumn:
+        return PagedColumn(self.mapping(f"blocks of {name}", bytes, CACHED_BLOCKS), dtype)
+
+    def _memory(self, name: str, row_bytes: int) -> _Bytes:
+        if (memory := self._memories.setdefault(name, _Bytes(row_bytes))).row_bytes != row_bytes:
+            raise Corrupt(f"{name!r} was written by another release")
+        return memory
 
     def read(self, table: str, key: int) -> bytes:
         """One of the `rows` that `save` was given."""
@@ -255,12 +292,15 @@ class EpochStore:
         """Read the sets and columns, and return whether there was a file. It blocks, and may raise `Corrupt`."""
         if not self.database.exists():
             return False
-        header = msgspec.msgpack.decode(self.read(*_HEADER), type=_Header)
+        try:
+            header = msgspec.msgpack.decode(self.read(*_HEADER), type=_Header)
+        except msgspec.DecodeError as error:
+            raise Corrupt(f"{FILE_NAME} was written by another release: {error}") from None
         if header.meaning != self.meaning:
             raise Corrupt(f"{FILE_NAME} was made by another release, or with other settings")
-        for name in list(self._memories | header.sizes):
-            size = header.sizes.get(name, 0)
-            memory = self._memories.setdefault(name, _Bytes())
+        unsaved = {name: (memory.row_bytes, 0) for name, memory in self._memories.items()}
+        for name, (row_bytes, size) in (unsaved | header.sizes).items():
+            memory = self._memory(name, row_bytes)
             memory.data = bytearray().join(self.read(name, key) for key in range(-(-size // CHUNK_BYTES)))
             memory.saved = {key: xxhash.xxh3_64_intdigest(chunk) for key, chunk in memory.chunks()}
         return True
@@ -282,7 +322,7 @@ class EpochStore:
                 if (digest := xxhash.xxh3_64_intdigest(chunk)) != memory.saved.get(key):
                     hashes[name, key] = digest
                     own.append((name, key, bytes(chunk)))
-        sizes = {name: len(memory.data) for name, memory in self._memories.items()}
+        sizes = {name: (memory.row_bytes, len(memory.data)) for name, memory in self._memories.items()}
         own.append((*_HEADER, msgspec.msgpack.encode(_Header(self.meaning, sizes))))
 
         def write() -> None:

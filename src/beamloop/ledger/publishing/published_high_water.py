@@ -191,7 +191,7 @@ class PublishedHighWater:
     def __init__(self) -> None:
         self.values: dict[str, bytes] = {}  # Results and windows by key, unless `old_value` has as much.
         self.old_value: Callable[[str], bytes | None] = lambda key: None  # See `OldResults`.
-        self._in_store: dict[str, None] = {}  # The keys that the store may hold.
+        self._in_store: set[str] = set()  # The keys that the store may hold.
         self.unwritten: dict[str, None] = {}  # Keys for which the store may hold less.
         self.progress = Progress(BatchSet(), _BEFORE_ALL)
         self.version = 0
@@ -200,12 +200,12 @@ class PublishedHighWater:
     def hear(self, update: Update) -> None:
         """Take in what the store holds."""
         if update.whole:
-            self._in_store = {}
+            self._in_store = set()
         for key, value in update.entries.items():
             if key == HEAD_KEY:
                 continue
             if value is None:
-                self._in_store.pop(key, None)
+                self._in_store.discard(key)
                 continue
             if key == PROGRESS_KEY:
                 heard = msgspec.msgpack.decode(value, type=Progress)
@@ -213,7 +213,7 @@ class PublishedHighWater:
                     heard.counted.update(self.progress.counted)
                 self.progress = heard
             else:
-                self._in_store[key] = None
+                self._in_store.add(key)
                 self._take(key, value)
         if update.whole:
             behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
@@ -255,12 +255,12 @@ class PublishedHighWater:
 
     def obsolete(self) -> list[str]:
         """The keys that the store need hold no longer."""
-        return [key for key in self._in_store if key not in self.values]
+        return sorted(self._in_store.difference(self.values))
 
     def note_written(self, writes: Writes) -> None:
         for key, value in writes.items():
             if value is None:
-                self._in_store.pop(key, None)
+                self._in_store.discard(key)
             elif self.values.get(key) == value:
                 self.unwritten.pop(key, None)
 

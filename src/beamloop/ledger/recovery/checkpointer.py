@@ -47,7 +47,7 @@ PAGES_A_LOAD = 16
 SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
 
 EPOCHS_PUT_AWAY_AT_ONCE = 5  # A few milliseconds.
-FORMAT = 4  # Raise it when anything in the epoch store changes its meaning. The logs are then read again.
+FORMAT = 5  # Raise it when anything in the epoch store changes its meaning. The logs are then read again.
 
 
 class _Manifest(msgspec.Struct, frozen=True):
