@@ -22,6 +22,7 @@ from beamloop.ledger.counting.page_cache import PLOTS_PAGE, PageCache, by_byte, 
 from beamloop.ledger.counting.rules import counts_as_hit
 from beamloop.ledger.counting.sent_energies import SentEnergies
 from beamloop.ledger.counting.tag_counts import TagCounts
+from beamloop.ledger.counting.window_digests import WindowDigests
 from beamloop.ledger.counting.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Fact, Grid, Mark
 from beamloop.model.epochs import Epoch
@@ -70,6 +71,7 @@ class SavedEntries(msgspec.Struct, frozen=True):
     findings: Findings
     windows: list[int] | None = None  # Of a sparse epoch.
     tags: bytes = b""
+    digests: bytes = b""
 
 
 class EpochEntries:
@@ -87,6 +89,7 @@ class EpochEntries:
         self.left_out: Spans = ()  # The whole slices that are in no data set. The epoch map gives them.
         self.findings = Findings()
         self.tags = TagCounts(len(epoch.tagging.labels))
+        self.digests = WindowDigests()
         # The end of the newest run of frames, as long as a slice, of which most are included. 0: there is none.
         self.full_until = 0
         # Numbers that this process gives out once each: when this was made, last written, and each window last written.
@@ -112,6 +115,7 @@ class EpochEntries:
         epoch_entries = cls(saved.epoch, grid, pages)
         epoch_entries.captured, epoch_entries.findings = saved.captured, saved.findings
         epoch_entries.tags = TagCounts(len(saved.epoch.tagging.labels), saved.tags)
+        epoch_entries.digests = WindowDigests(saved.digests)
         epoch_entries._open, epoch_entries._chunks = None, list(saved.slices)
         epoch_entries._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
         epoch_entries._order = None if saved.windows is None else WindowOrder(saved.windows)
@@ -139,6 +143,7 @@ class EpochEntries:
             findings,
             windows,
             self.tags.saved(),
+            self.digests.saved(),
         )
 
     def revise(self, epoch: Epoch) -> None:
@@ -163,6 +168,7 @@ class EpochEntries:
         self._outdated_chunks.update(range(len(self._chunks)))
         self._notes["reasons"] = 0
         self.tags.forget_outcomes()
+        self.digests = WindowDigests()
         self.answered = {index for index in self.answered if not self._slices["hits"][index]}
 
     def squeeze(self) -> bool:
@@ -486,6 +492,7 @@ class EpochEntries:
             kernels.take_notes(page, self._notes[place : place + 1])
             self._near_misses += self._notes["near_misses"][place]
             self.tags.recount(place, page)
+            self.digests.renew(place, first_frame, page)
             self._count_single_hits(self.windows[place], page)
             self._totals += _sums(slices)
             self._find_full_run(first_frame, page, which[-1])
