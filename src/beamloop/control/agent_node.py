@@ -15,6 +15,7 @@ from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.halting import Halting
 from beamloop.control.agent.inheritance import AskUncommitted, Uncommitted, ask_rivals
 from beamloop.control.agent.mover import Mover
+from beamloop.control.agent.packing import Packer
 from beamloop.control.agent.paths import Paths
 from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
 from beamloop.control.agent.rules import lag_request
@@ -22,6 +23,7 @@ from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epoch_map import RATE_KEY, require_rate
 from beamloop.control.handover import Fitness, Handover
 from beamloop.control.lease import Lease, lead
+from beamloop.control.log.contents import SEQUENCE_KEY, NeedsWholeLog
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.other_pasts import caught_up_with_archive
 from beamloop.control.log.restoring import Restorer
@@ -92,6 +94,7 @@ class Agent:
         self._halting = Halting(host, self._devices, steering, lambda: self._tenure)
 
     async def run(self, address: str) -> None:
+        await self._control_log.resume()
         router = Router()
         router.call(SubmitCommand, self._submit)
         router.call(AskUncommitted, self._answer_uncommitted)
@@ -139,9 +142,11 @@ class Agent:
         self._committer = committer = Committer(host, lease, self._control_log, sequencer, stored)
         self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer, halts)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
+        packer = Packer(self._store, lease, sequencer.catalogue.map, sequencer.head)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._hear_other_past(sequencer))
+                tasks.create_task(packer.run(host.membership.members, self._steward.raise_format))
                 await self._tenure.run(cluster, mover, self._control_log, self._steward.raise_format)
         finally:
             self._tenure = None
@@ -198,6 +203,7 @@ class Agent:
         """So that a restore has little of the control log left to read, and another past is noticed."""
         testimony, _ = await self._control_log.gather(whole=False)
         self._set_apart = testimony.set_apart
+        await self._control_log.forget_old(int(await self._store.get(SEQUENCE_KEY) or 0))
 
     async def _check_rate(self) -> None:
         """A standby that could not take over must say so now."""
@@ -221,6 +227,8 @@ class Agent:
                 else:
                     self._note_store_open()
             except BeamloopError as error:
+                if isinstance(error, NeedsWholeLog):
+                    self._control_log.read_whole_again()
                 trouble = (
                     f"The control store is closed until it is known to be current. {error}" if seal else None
                 )

@@ -8,20 +8,29 @@ The map also holds the geometries that its epochs name, and where their masks an
 committed before the first epoch that names it, or with that epoch.
 
 A closed epoch is never written again. When it gets a new indexing version, that is a record of its own, which each
-follower applies to its copy. So is the indexer of the epochs that name none.
+follower applies to its copy. So is the indexer of the epochs that name none. Old epochs lie in pages: see
+`epoch_pages`.
 
 The frame rate cuts frames into slices and gives them their durations, so it is stored with the first epoch, for good.
 """
 
 import asyncio
 import zlib
-from bisect import bisect_right, insort
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import aclosing
+from itertools import groupby
 
 import msgspec
 from msgspec.structs import replace
 
+from beamloop.control.epoch_pages import (
+    EPOCHS_A_PAGE,
+    ChangedEpochs,
+    EpochList,
+    Page,
+    page_of,
+    unpacked_lines,
+)
 from beamloop.control.readable import RUN_LIMIT, readable_cell, readable_epoch
 from beamloop.control.store import Store, Writes
 from beamloop.errors import InputError
@@ -36,6 +45,7 @@ PREFIX = "map/"
 WATERMARK_KEY = PREFIX + "watermark"
 RATE_KEY = PREFIX + "rate"
 EPOCH_PREFIX = PREFIX + "epoch/"
+_PAGE_PREFIX = PREFIX + "page/"
 _GEOMETRY_PREFIX = PREFIX + "geometry/"
 _FILE_PREFIX = PREFIX + "file/"
 _INDEXER_KEY = PREFIX + "indexer"  # Of the epochs that a release before 0.3 opened.
@@ -48,11 +58,35 @@ MAX_GEOMETRY_BYTES = 96 << 10  # Compressed. So a commit of several changes stay
 _FEW_EPOCHS = 32
 
 _EPOCH = msgspec.json.Decoder(Epoch)
+_PAGE = msgspec.msgpack.Decoder(Page)
 _WATERMARK = msgspec.json.Decoder(Watermark)
 
 
 def epoch_key(number: int) -> str:
     return f"{EPOCH_PREFIX}{number:09d}"
+
+
+def page_key(number: int) -> str:
+    """The key of the page that holds this epoch once it is old."""
+    return f"{_PAGE_PREFIX}{number // EPOCHS_A_PAGE:07d}"
+
+
+def keys_of_epochs(numbers: Sequence[int]) -> list[str]:
+    """What to read from the store for `epochs_among`."""
+    return [*map(epoch_key, numbers), *dict.fromkeys(map(page_key, numbers))]
+
+
+def epochs_among(entries: Mapping[str, bytes], numbers: Sequence[int]) -> list[Epoch]:
+    """Those of these epochs that have begun, as they were stored: without later indexing versions."""
+    keys = entries.keys() & map(page_key, numbers)
+    pages = {key: unpacked_lines(_PAGE.decode(entries[key]).lines) for key in keys}
+    stored = (
+        pages[page_key(number)][number % EPOCHS_A_PAGE]
+        if page_key(number) in pages
+        else entries.get(epoch_key(number))
+        for number in numbers
+    )
+    return [_EPOCH.decode(value) for value in stored if value]
 
 
 def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, bytes]:
@@ -125,8 +159,9 @@ class EpochMap:
         self.rate_hz: float | None = None  # The stored one.
         self._own_rate_hz = rate_hz
         self._renumbered: dict[int, int] = {}
-        self.epochs: list[Epoch] = []  # `epochs[n].number == n`.
-        self._by_place: list[int] = []  # Their numbers, in the order of their frames.
+        self.epochs = EpochList(self._decoded_page)
+        self._revisions_by_page: dict[int, list[Revision]] = {}  # In the order in which they were made.
+        self._known_revisions: set[str] = set()  # The names of their stored values.
         self.watermark: Watermark | None = None  # None until the detector has been armed.
         self.geometries: dict[str, str] = {}  # Their texts, by name.
         self.files: dict[str, list[BatchId]] = {}  # The batches of each stored file, by its name.
@@ -149,33 +184,24 @@ class EpochMap:
 
     def locate(self, run: int, frame: int) -> Epoch | None:
         """None for a frame whose epoch is not final yet, or which the detector never counted."""
-        for number in range(len(self._by_place), len(self.epochs)):
-            insort(self._by_place, number, key=lambda it: self.epochs[it].place)
-        index = bisect_right(self._by_place, (run, frame), key=lambda it: self.epochs[it].place) - 1
-        if (
-            index < 0
-            or (epoch := self.epochs[self._by_place[index]]).run != run
-            or frame >= self.final_end(epoch)
-        ):
-            return None
-        return epoch
+        epoch = self.epochs.last_up_to((run, frame))
+        return epoch if epoch and epoch.run == run and frame < self.final_end(epoch) else None
 
-    def apply(self, entries: Writes, now: float | None) -> list[Epoch]:
-        """Take in one update of the store. Returns the epochs that are new or have changed, in order."""
-        changed: set[int] = set()
+    def apply(self, entries: Writes, now: float | None) -> ChangedEpochs:
+        """Take in one update of the store. Returns the epochs that are new or have changed."""
+        changed: list[int] = []
         if rate := entries.get(RATE_KEY):
             require_rate(rate, self._own_rate_hz or float(rate))
             self.rate_hz = float(rate)
+        while page := entries.get(page_key(self.epochs.packed)):
+            changed += self.epochs.add_page(_PAGE.decode(page))
         for key, value in sorted(entries.items()):
-            if value is None or key == RATE_KEY:
+            if value is None:
                 continue
             if key == WATERMARK_KEY:
-                mark, known = _WATERMARK.decode(value), self.watermark
-                mark = replace(mark, run=self.run_for(mark.run)) if self._renumbered else mark
-                if known is None or (
-                    mark.beat > known.beat and (mark.run, mark.frame) >= (known.run, known.frame)
-                ):
-                    self.watermark, self.heard_at = mark, now
+                self._take_watermark(_WATERMARK.decode(value), now)
+            elif key.startswith(EPOCH_PREFIX):
+                changed += self._take_epoch(value)
             elif key.startswith(_GEOMETRY_PREFIX):
                 self.geometries[key.removeprefix(_GEOMETRY_PREFIX)] = zlib.decompress(value).decode()
             elif key.startswith(_FILE_PREFIX):
@@ -185,29 +211,21 @@ class EpochMap:
                 if exclusion.taken_back or exclusion.number not in self.exclusions:
                     self.exclusions[exclusion.number] = exclusion
             elif key == _INDEXER_KEY:
-                self._inherited_indexer = msgspec.json.decode(value, type=Indexer)
-                for epoch in self.epochs:
-                    if (named := self._with_indexer(epoch)) is not epoch:
-                        self.epochs[epoch.number] = named
-                        changed.add(epoch.number)
-            elif key.startswith(_REVISION_PREFIX):
+                changed += self._take_inherited_indexer(msgspec.json.decode(value, type=Indexer))
+            elif (
+                key.startswith(_REVISION_PREFIX)
+                and (name := content_name(value)) not in self._known_revisions
+            ):
+                self._known_revisions.add(name)
                 for revision in msgspec.json.decode(value, type=list[Revision]):
-                    changed.update(self._revise(revision))
-            elif not key.startswith(EPOCH_PREFIX):
-                continue  # It is a later build's.
-            elif (epoch := self._decoded(value)).number == len(self.epochs):
-                self.epochs.append(epoch)
-                changed.add(epoch.number)
-            elif self.epochs[epoch.number].end_frame is None and epoch != self.epochs[epoch.number]:
-                self.epochs[epoch.number] = epoch
-                changed.add(epoch.number)
+                    changed += self._take_revision(revision)
         if any(key.startswith(EXCLUSION_PREFIX) for key in entries):
             spans = spans_by_epoch(self.exclusions.values())
             self.left_out = {
                 epoch: spans.get(epoch, ()) for it in self.exclusions.values() for epoch in it.frames
             }
         self.changed.set()
-        return [self.epochs[number] for number in sorted(changed)]
+        return ChangedEpochs(self.epochs, set(changed))
 
     async def read_rest(self, store: Store, keys: Sequence[str]) -> dict[str, bytes] | None:
         """What this copy may lack of the stored map, and these other keys, all of one instant.
@@ -217,10 +235,33 @@ class EpochMap:
         first = max(len(self.epochs) - _FEW_EPOCHS // 2, 0)
         epochs = [epoch_key(number) for number in range(first, first + _FEW_EPOCHS)]
         entries = await store.read(
-            keys=[*keys, *epochs, WATERMARK_KEY, RATE_KEY, _INDEXER_KEY],
+            keys=[*keys, *epochs, page_key(first), WATERMARK_KEY, RATE_KEY, _INDEXER_KEY],
             prefixes=[_GEOMETRY_PREFIX, _FILE_PREFIX, _REVISION_PREFIX, EXCLUSION_PREFIX],
         )
-        return None if epochs[-1] in entries else entries
+        return None if epochs[-1] in entries or page_key(first) in entries else entries
+
+    async def packing_writes(self, store: Store, kept: int) -> dict[str, bytes | None]:
+        """What replaces the oldest epochs in the store by a page. Nothing if fewer than `kept` would be left."""
+        numbers = range(self.epochs.packed, self.epochs.packed + EPOCHS_A_PAGE)
+        if (
+            numbers.stop + kept > len(self.epochs) or self._renumbered
+        ):  # Those runs follow from all before them.
+            return {}
+        entries = await store.read(keys=[*keys_of_epochs(numbers), epoch_key(numbers.stop)])
+        keys, key_of_page = [*map(epoch_key, numbers)], page_key(numbers.start)
+        if key_of_page in entries:  # An earlier commit has landed unheard.
+            return {key_of_page: entries[key_of_page]}
+        if epoch_key(numbers.stop) not in entries:  # The store may not know yet that the last one is closed.
+            return {}
+        stored = [entries[key] for key in keys]
+        page = page_of(stored, [*map(self._decoded, stored)])
+        return {key_of_page: msgspec.msgpack.encode(page), **dict.fromkeys(keys)}
+
+    @property
+    def revised(self) -> set[int]:
+        """The numbers of the epochs that have been indexed again."""
+        revisions = (revision for of_page in self._revisions_by_page.values() for revision in of_page)
+        return {number for revision in revisions for number in revision.epochs}
 
     def rate_writes(self) -> dict[str, bytes]:
         """What stores its own rate, if that is due."""
@@ -243,24 +284,57 @@ class EpochMap:
             return epoch
         return replace(epoch, indexing=replace(epoch.indexing, indexer=self._inherited_indexer))
 
-    def _revise(self, revision: Revision) -> list[int]:
-        """Returns the epochs to which it is news."""
-        version = revision.indexing.version
-        numbers = [
-            number for number in revision.epochs if self.epochs[number].indexing.version == version - 1
-        ]
-        for epoch in (self.epochs[number] for number in numbers):
-            superseded = *epoch.superseded, (epoch.indexing, epoch.cell)
-            cell, given_in = readable_cell(revision.cell), revision.cell_given_in
-            if given_in is msgspec.UNSET and cell == epoch.cell:
-                given_in = epoch.cell_given_in
-            self.epochs[epoch.number] = replace(
-                epoch, indexing=revision.indexing, cell=cell, superseded=superseded, cell_given_in=given_in
-            )
-        return numbers
+    def _decoded_page(self, index: int, page: Page) -> list[Epoch]:
+        epochs = {epoch.number: epoch for epoch in map(self._decoded, unpacked_lines(page.lines))}
+        for revision in self._revisions_by_page.get(index, ()):
+            for number in revision.epochs:
+                epochs[number] = _revised(epochs[number], revision)
+        return list(epochs.values())
+
+    def _take_watermark(self, mark: Watermark, now: float | None) -> None:
+        known = self.watermark
+        mark = replace(mark, run=self.run_for(mark.run)) if self._renumbered else mark
+        if known is None or (mark.beat > known.beat and (mark.run, mark.frame) >= (known.run, known.frame)):
+            self.watermark, self.heard_at = mark, now
+
+    # Each of these three returns the numbers of the epochs that it has changed.
+
+    def _take_epoch(self, stored: bytes) -> list[int]:
+        epochs, epoch = self.epochs, self._decoded(stored)
+        if epoch.number == len(epochs):
+            epochs.append(epoch)
+        elif (
+            epoch.number >= epochs.packed
+            and (held := epochs[epoch.number]).end_frame is None
+            and epoch != held
+        ):
+            epochs[epoch.number] = epoch
+        else:
+            return []
+        return [epoch.number]
+
+    def _take_inherited_indexer(self, indexer: Indexer) -> list[int]:
+        """An agent stores it before it packs any epoch."""
+        self._inherited_indexer = indexer
+        self.epochs.decode_again()
+        return self._replace_recent(self.epochs.recent, self._with_indexer)
+
+    def _take_revision(self, revision: Revision) -> list[int]:
+        for index, numbers in groupby(sorted(revision.epochs), lambda number: number // EPOCHS_A_PAGE):
+            self._revisions_by_page.setdefault(index, []).append(replace(revision, epochs=tuple(numbers)))
+        self.epochs.decode_again()
+        packed = [number for number in revision.epochs if number < self.epochs.packed]
+        recent = [self.epochs[number] for number in revision.epochs if number >= self.epochs.packed]
+        return packed + self._replace_recent(recent, lambda epoch: _revised(epoch, revision))
+
+    def _replace_recent(self, epochs: Sequence[Epoch], change: Callable[[Epoch], Epoch]) -> list[int]:
+        changed = [new for epoch in epochs if (new := change(epoch)) is not epoch]
+        for epoch in changed:
+            self.epochs[epoch.number] = epoch
+        return [epoch.number for epoch in changed]
 
     async def follow(
-        self, host: Host, store: Store, on_change: Callable[[list[Epoch]], None] | None = None
+        self, host: Host, store: Store, on_change: Callable[[ChangedEpochs], None] | None = None
     ) -> None:
         """Runs until cancelled. `on_change` is called after every update, with what `apply` returned."""
         async with aclosing(store.watch(PREFIX)) as updates:
@@ -268,3 +342,16 @@ class EpochMap:
                 changed = self.apply(update.entries, None if update.whole else host.now())
                 if on_change:
                     on_change(changed)
+
+
+def _revised(epoch: Epoch, revision: Revision) -> Epoch:
+    """The same epoch, unless the revision gives it its next version."""
+    if epoch.indexing.version != revision.indexing.version - 1:
+        return epoch
+    superseded = *epoch.superseded, (epoch.indexing, epoch.cell)
+    cell, given_in = readable_cell(revision.cell), revision.cell_given_in
+    if given_in is msgspec.UNSET and cell == epoch.cell:
+        given_in = epoch.cell_given_in
+    return replace(
+        epoch, indexing=revision.indexing, cell=cell, superseded=superseded, cell_given_in=given_in
+    )

@@ -1,15 +1,20 @@
 """Takes a command to the active agent, which decides it. Sending one again is always safe.
 
 A stop that is not decided promptly also goes to every agent as a halt, which needs no decision.
+
+Every decision stays in the control store for good, so that no command applies twice, however old its duplicate is.
+A recent one has a key of its own. Older ones lie compressed in buckets, which their ids choose.
 """
 
 import asyncio
 import hashlib
 from contextlib import suppress
 
+import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.control.epoch_pages import unpacked_lines
 from beamloop.control.old_reasons import coded_decision
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
@@ -21,6 +26,8 @@ from beamloop.net.wire import Message
 from beamloop.storage.hedge import first_success
 
 PREFIX = "command/"
+BUCKET_PREFIX = "old-commands/"
+BUCKETS = 1024  # Part of the stored format. It divides 4,096.
 DEADLINE_S = 3.0
 ATTEMPT_S = 1.2
 RETRY_S = 0.05
@@ -66,8 +73,29 @@ def command_key(command_id: str) -> str:
     return PREFIX + hashlib.sha256(command_id.encode()).hexdigest()[:32]
 
 
+def bucket_key(key: str) -> str:
+    """Where the decision under this `command_key` goes once it is old. The buckets rise with the keys."""
+    return f"{BUCKET_PREFIX}{int(key.removeprefix(PREFIX)[:3], 16) * BUCKETS // 4096:04d}"
+
+
+class _Id(msgspec.Struct):
+    id: str
+
+
+class _IdOfDecision(msgspec.Struct):
+    command: _Id
+
+
+_ID_OF_DECISION = msgspec.json.Decoder(_IdOfDecision)
+
+
 async def read_decision(store: Store, command_id: str) -> Decision | None:
-    entry = await store.get(command_key(command_id))
+    key = command_key(command_id)
+    entries = await store.read(keys=[key, bucket_key(key)])
+    entry = entries.get(key)
+    if entry is None and (bucket := entries.get(bucket_key(key))):
+        lines = reversed(unpacked_lines(bucket))
+        entry = next((line for line in lines if _ID_OF_DECISION.decode(line).command.id == command_id), None)
     return coded_decision(decode_stored(entry, Decision)) if entry else None
 
 

@@ -65,6 +65,7 @@ class Averager:
             tuple[int, int], tuple[float, float]
         ] = {}  # By epoch and gap: when next, and the wait.
         self._slowest_s = self._round_s = 0.0
+        self._first_unfinished = 0  # No epoch before this one has a second left.
 
     async def run(self) -> NoReturn:
         try:
@@ -72,10 +73,7 @@ class Averager:
                 began, trouble = self._host.now(), ""
                 try:
                     await self._load()
-                    unfinished = filter(self._seconds_left, reversed(self._map.epochs))
-                    self._round_s = sum(
-                        [await self._step(it) for it in list(islice(unfinished, EPOCHS_AT_ONCE))]
-                    )
+                    self._round_s = sum([await self._step(epoch) for epoch in self._newest_unfinished()])
                     await self._fill_a_gap()
                 except FunctionChanged:
                     continue
@@ -119,7 +117,16 @@ class Averager:
         if version != self.saved.version:
             await self.saved.begin(version)
             self._slowest_s = self._round_s = 0.0
+            self._first_unfinished = 0
             log.info("Metric %s is now version %s. Every epoch is averaged with that.", self.name, version)
+
+    def _newest_unfinished(self) -> list[Epoch]:
+        known = self._map.epochs
+        newest_first = (known[number] for number in reversed(range(self._first_unfinished, len(known))))
+        unfinished = list(islice(filter(self._seconds_left, newest_first), EPOCHS_AT_ONCE))
+        if len(unfinished) < EPOCHS_AT_ONCE:  # Only the current epoch can grow.
+            self._first_unfinished = unfinished[-1].number if unfinished else max(len(known) - 1, 0)
+        return unfinished
 
     def _seconds_left(self, epoch: Epoch) -> range:
         """The first frame of each. Only a closed epoch ends with part of a second."""

@@ -34,7 +34,7 @@ class Catalogue:
     def __init__(self, known: EpochMap) -> None:
         self.cells: dict[float | str, str] = {}  # By sample: the cell of its last steady epoch.
         self.epochs = known.epochs
-        self._map = known
+        self.map = known
         self._geometries = known.geometries
         self._unwritten: dict[str, bytes] = {}
         self._last_setup: Setup | None = None  # Of the last steady epoch.
@@ -47,20 +47,20 @@ class Catalogue:
                 self.cells[epoch.setting["sample"]] = epoch.cell
 
     def note_all(self) -> None:
-        for epoch in self.epochs:
+        for epoch in self.epochs.last_steady_of_each_sample():
             self.note(epoch)
 
     def with_geometries(self, writes: dict[str, bytes]) -> dict[str, bytes]:
         """Take in these writes to the map. Returns them, with what was kept since the last call."""
-        self._map.apply(dict(writes), None)
-        self._map.apply(rate := self._map.rate_writes(), None)
+        self.map.apply(dict(writes), None)
+        self.map.apply(rate := self.map.rate_writes(), None)
         unwritten, self._unwritten = self._unwritten, {}
         return unwritten | rate | writes
 
     def exclude(self, command: Command, rate_hz: float) -> int:
         """Keep the command's exclusion for the next write, and return its number. Raises `InputError`."""
-        writes = exclusion_writes(exclusion := exclusion_for(command, self._map, rate_hz))
-        self._map.apply(dict(writes), None)
+        writes = exclusion_writes(exclusion := exclusion_for(command, self.map, rate_hz))
+        self.map.apply(dict(writes), None)
         self._unwritten |= writes
         return exclusion.number
 

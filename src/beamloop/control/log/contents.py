@@ -20,10 +20,12 @@ import msgspec
 from beamloop.config.members import MemberList
 from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, highest_version_in
 from beamloop.control.lease import restored_between
+from beamloop.control.log.forgotten import Forgotten, Place
 from beamloop.control.log.watermarks import Follows, Marked, latest, newest
-from beamloop.errors import Corrupt
+from beamloop.errors import Corrupt, Unreachable
 from beamloop.model.clock_time import FrameTimes
 from beamloop.model.epochs import Watermark
+from beamloop.storage.batchset import BatchSet
 
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
@@ -49,8 +51,17 @@ class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
     unix_s: float = 0.0
 
     @property
-    def place(self) -> tuple[int, int, int]:
+    def place(self) -> Place:
         return self.opened, self.term, self.sequence or self.first
+
+    @property
+    def may_be_forgotten(self) -> bool:
+        """Whether it says nothing that holds for every past."""
+        return self.writes.keys().isdisjoint((FOLLOWS_KEY, APPLIED_KEY, MEMBERS_KEY, HIGHEST_USED_RUN_KEY))
+
+
+class NeedsWholeLog(Unreachable):
+    """The answer depends on entries that have been forgotten."""
 
 
 class _DatedEpoch(msgspec.Struct):
@@ -66,25 +77,27 @@ class _Chain(NamedTuple):
 class ControlLogContents:
     """What has been read from the control log, in any order and any number of times."""
 
-    def __init__(self) -> None:
+    def __init__(self, forgotten: Forgotten | None = None) -> None:
+        self.forgotten = forgotten = forgotten or Forgotten()
+        self._has_old_news = False  # Something has turned up that would have changed what is forgotten.
         self._kept: dict[Follows | None, Marked] = {}  # By the edge nodes.
-        self.highest_term = self.last_opened = 0
-        self.began_s = math.inf  # The earliest Unix time that any past has noted.
+        self.highest_term, self.last_opened = forgotten.highest_term, 0
+        self.began_s = forgotten.earliest_s  # The earliest Unix time that any past has noted.
         self.highest_used_runs: dict[int, float] = {}  # Of every past, with the Unix time of each leap, or 0.
 
         self.members = MemberList()  # Of every past.
         self.has_entries = False  # Of any past.
         self._set_apart: int | None = None
-        self._entries: dict[tuple[int, int, int], Entry] = {}
-        self._follows: dict[int, int] = {}  # By opening.
-        self._applied: set[tuple[int, int, int]] = set()
-        self._marks: dict[tuple[int, int, int], Watermark | None] = {}  # By the entry that they follow.
+        self._entries: dict[Place, Entry] = {}
+        self._follows = dict(forgotten.follows)  # By opening.
+        self._applied = set(forgotten.applied)
+        self._marks: dict[Place, Watermark | None] = {}  # By the entry that they follow.
 
     @property
     def watermark(self) -> Watermark | None:
         """One holds only if no boundary below it is missing. So a noted one does only behind the last entry."""
         chain = self._chain().entries
-        kept = latest(it for it in self._kept.values() if _follows(it, chain))
+        kept = latest(it for it in self._kept.values() if self._is_in_history(it, chain))
         return newest(kept.watermark, self._marks.get(chain[max(chain)].place) if chain else None)
 
     @property
@@ -100,7 +113,7 @@ class ControlLogContents:
     @property
     def has_forgotten(self) -> bool:
         """Whether an edge node has seen entries that the control log no longer has, as after a backup was put back."""
-        return not _follows(self.kept, self._chain().entries)
+        return not self._is_in_history(self.kept, self._chain().entries)
 
     @property
     def has_last_kept_entry(self) -> bool:
@@ -118,19 +131,62 @@ class ControlLogContents:
         """How many committed changes are of another past."""
         if self._set_apart is None:
             self._set_apart = self._chain().set_apart
-        return self._set_apart
+        return self.forgotten.set_apart + self._set_apart
 
     @property
     def highest_version_apart(self) -> int:
         """The highest indexing version that another past has used."""
         ours = {entry.place for entry in self._chain().entries.values()}
         apart = (entry for place, entry in self._entries.items() if place not in ours)
-        return max((highest_version_in(entry.writes) for entry in apart), default=0)
+        return max(
+            [self.forgotten.highest_version_apart, *(highest_version_in(entry.writes) for entry in apart)]
+        )
+
+    @property
+    def needs_whole_log(self) -> bool:
+        """Whether the summary of the forgotten entries may be wrong. Ask once the edge nodes have been read."""
+        if not (base := self.forgotten.base)[2]:
+            return False
+        oldest = self._chain().entries.get(base[2])
+        return self._has_old_news or oldest is None or oldest.place != base
+
+    def without_entries_before(self, sequence: int, batches: dict[Place, BatchSet]) -> "ControlLogContents":
+        """A copy that has forgotten them, or itself if it cannot yet. `batches` are those of the entries, by place."""
+        chain, rest = self._chain().entries, copy(self)
+        if sequence not in chain or self.needs_whole_log:
+            return self
+        base = chain[sequence].place
+        rest._entries = {place: entry for place, entry in self._entries.items() if place >= base}
+        rest._marks = {place: mark for place, mark in self._marks.items() if place >= base}
+        rest._kept = {
+            follows: kept for follows, kept in self._kept.items() if follows and follows.sequence >= sequence
+        }
+        rest.hear(self.kept)
+        remaining = rest._chain()
+        if remaining.entries != {number: entry for number, entry in chain.items() if number >= sequence}:
+            return self  # Which of the later entries count depends on the earlier ones.
+        places = sorted(self.forgotten.terms | (self._entries.keys() - rest._entries.keys()))
+        rest._set_apart = remaining.set_apart
+        rest.forgotten = Forgotten(
+            base,
+            frozenset({place[:2]: place for place in places}.values()),
+            self.set_apart - remaining.set_apart,
+            self.highest_version_apart,
+            self.highest_term,
+            None if self.began_s == math.inf else self.began_s,
+            dict(self._follows),
+            frozenset(self._applied),
+            BatchSet.union(
+                [self.forgotten.batches, *(its for place, its in batches.items() if place < base)]
+            ),
+        )
+        return rest
 
     def hear(self, kept: Marked) -> None:
         self._kept[kept.follows] = latest([self._kept.get(kept.follows, kept), kept])
 
     def add(self, entry: Entry) -> None:
+        openings = dict(self._follows), len(self._applied)
         if entry.opened != self.last_opened:
             self._set_apart = None
         if follows := entry.writes.get(FOLLOWS_KEY):
@@ -146,7 +202,12 @@ class ControlLogContents:
         self.began_s = min([self.began_s, *_dates_in(entry)])
         if used_up_to := int(entry.writes.get(HIGHEST_USED_RUN_KEY, 0)):
             self.highest_used_runs[used_up_to] = self.highest_used_runs.get(used_up_to) or entry.unix_s
-        if entry.sequence:
+        if entry.place < self.forgotten.base:
+            is_unknown = entry.sequence > 0 and not self.forgotten.includes(entry.place)
+            is_of_an_earlier_opening = entry.opened < self.forgotten.base[0]
+            reorders = is_of_an_earlier_opening and openings != (self._follows, len(self._applied))
+            self._has_old_news |= is_unknown or reorders
+        elif entry.sequence:
             self._entries[entry.place], self.has_entries = entry, True
         elif mark := entry.writes.get(WATERMARK_KEY):
             self._marks[entry.place] = newest(
@@ -155,7 +216,7 @@ class ControlLogContents:
 
     def after(self, sequence: int) -> list[Entry]:
         """The entries that a store which has reached `sequence` lacks, in order."""
-        chain = self._chain().entries
+        chain = self._chain_from(sequence)
         wanted = range(sequence + 1, max(chain, default=0) + 1)
         if lost := [number for number in wanted if number not in chain]:
             raise Corrupt(
@@ -166,7 +227,7 @@ class ControlLogContents:
 
     def gap_after(self, sequence: int) -> int | None:
         """The number of the first entry beyond `sequence` that is missing though a later one is there."""
-        chain = self._chain().entries
+        chain = self._chain_from(sequence)
         return next((it for it in range(sequence + 1, max(chain, default=0)) if it not in chain), None)
 
     def before_gap(self, sequence: int) -> "ControlLogContents":
@@ -190,7 +251,7 @@ class ControlLogContents:
 
     def require_own_past(self, sequence: int, opened: int) -> None:
         """Of a store that has reached `sequence` in the opening `opened`. Later entries would not fit another's."""
-        held = (entry for number, entry in self._chain().entries.items() if number <= sequence)
+        held = (entry for number, entry in self._chain_from(sequence).items() if number <= sequence)
         if any(entry.opened > opened for entry in held):
             raise Corrupt(
                 "Its folders are of a past that was set apart when the hutch was started from an older copy. Put "
@@ -204,6 +265,22 @@ class ControlLogContents:
         if not last or last < sequence:
             return [], None
         return self.after(sequence)[: last - sequence], self._marks[chain[last].place]
+
+    def _chain_from(self, sequence: int) -> dict[int, Entry]:
+        """For a question about a store that has reached `sequence`."""
+        if sequence < self.forgotten.base[2] or self.needs_whole_log:
+            raise NeedsWholeLog(
+                "It lacks old changes, so the edge nodes' whole record of them is being read."
+            )
+        return self._chain().entries
+
+    def _is_in_history(self, kept: Marked, chain: dict[int, Entry]) -> bool:
+        """Whether the entry before this watermark is part of that history."""
+        if not (follows := kept.follows):
+            return True
+        if entry := chain.get(max(follows.sequence, self.forgotten.base[2])):
+            return entry.opened <= follows.opened
+        return follows.sequence <= max(chain, default=0)
 
     def _chain(self) -> _Chain:
         chain: dict[int, Entry] = {}
@@ -258,14 +335,6 @@ def _dates_in(entry: Entry) -> list[float]:
     texts = (text for key, text in entry.writes.items() if key.startswith(EPOCH_PREFIX))
     epochs = (msgspec.json.decode(text, type=_DatedEpoch) for text in texts)
     return [unix_s for epoch in epochs if epoch.kind == "steady" for _, unix_s in epoch.frame_times]
-
-
-def _follows(kept: Marked, chain: dict[int, Entry]) -> bool:
-    """Whether the entry before this watermark is part of that history."""
-    if not kept.follows:
-        return True
-    entry = chain.get(kept.follows.sequence)
-    return entry.opened <= kept.follows.opened if entry else kept.follows.sequence <= max(chain, default=0)
 
 
 def _same_opening(earlier: Entry, later: Entry) -> bool:

@@ -16,9 +16,11 @@ import numpy as np
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
 from beamloop.control.log.contents import SEQUENCE_KEY, ControlLogContents, Entry
+from beamloop.control.log.forgotten import FILE_NAME, Forgotten, Place
 from beamloop.control.log.watermarks import Kept, WatermarkQuorum
 from beamloop.errors import BeamloopError, Unreachable
-from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, BatchId, Kind, Records
+from beamloop.net.checked_file import decode_lines, encode_line
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
@@ -35,6 +37,7 @@ HEDGE_AFTER_S = 0.04  # The watermark waits for each entry, and one that is save
 WAIT_FOR_ALL_S = 0.3
 GIVE_UP_S = 10.0  # Without progress. The log of a whole shift takes longer to read.
 RETRY_S = 0.05
+REMEMBERED_ENTRIES = 500  # Of those that the store holds. It forgets older ones when it has twice as many.
 _ENTRIES_A_TURN = 500  # Then the other tasks run: an agent must renew its lease while it reads.
 
 
@@ -60,6 +63,7 @@ class ControlLog:
         self.restarted_since: float | None = None  # As that node has said.
         self._testimony = ControlLogContents()
         self._read = BatchSet()
+        self._batches: dict[Place, BatchSet] = {}  # Those of `_read` whose entries may yet be forgotten.
         self._progress_at = -math.inf  # When a node last sent entries, and had more.
 
     @property
@@ -81,7 +85,39 @@ class ControlLog:
         Unless it must be `whole`, a dispensable failure domain may be silent. Any entry may then be missing, but the
         kept watermark still shows how far the store has come. Raises `Unreachable` if too few answer.
         """
-        return self._testimony, await self._with_most(self._read_all, patience_s, whole)
+        while True:
+            read = self._read
+            silent = await self._with_most(self._read_all, patience_s, whole)
+            if self._read is not read:  # It has begun again meanwhile.
+                continue
+            if not self._testimony.needs_whole_log:
+                return self._testimony, silent
+            self.read_whole_again()
+
+    async def resume(self) -> None:
+        """Go on from the summary that `forget_old` has saved, if it can be read. Call it before anything else."""
+        with suppress(OSError, BeamloopError):
+            content = await self._host.offload(self._host.disk.read, FILE_NAME)
+            for forgotten in decode_lines(content, Forgotten):
+                self._testimony, self._read = ControlLogContents(forgotten), forgotten.batches.copy()
+
+    async def forget_old(self, stored: int) -> None:
+        """Forget the entries that lie far before this sequence number, which the open store has reached."""
+        before = self._testimony
+        if stored < before.forgotten.base[2] + 2 * REMEMBERED_ENTRIES:
+            return
+        self._testimony = before.without_entries_before(stored - REMEMBERED_ENTRIES, self._batches)
+        if (forgotten := self._testimony.forgotten) is not before.forgotten:
+            self._batches = {place: its for place, its in self._batches.items() if place >= forgotten.base}
+            with suppress(OSError):  # The next start then reads more.
+                await self._host.offload(self._host.disk.replace, FILE_NAME, encode_line(forgotten))
+
+    def read_whole_again(self) -> None:
+        """The next `gather` reads all, as that of a new agent would. What an earlier one returned stays so."""
+        log.info("reading the whole control log")
+        before, self._testimony = self._testimony, ControlLogContents()
+        self._testimony.highest_term, self._testimony.members = before.highest_term, before.members
+        self._read, self._batches = BatchSet(), {}
 
     def unread(self, batches: BatchSet) -> BatchSet:
         """Those of them that belong to the control log, and that `gather` has not brought."""
@@ -182,15 +218,17 @@ class ControlLog:
                     if count % _ENTRIES_A_TURN == 0:
                         await asyncio.sleep(0)
                     if records.run == Author.AGENT and batch not in self._read:
-                        self._take(records)
+                        self._take(records, batch)
                     self._read.add(batch)
                 if delivery.caught_up:
                     return
                 if delivery.batches:
                     self._progress_at = self._host.now()
 
-    def _take(self, records: Records) -> None:
+    def _take(self, records: Records, batch: BatchId | None = None) -> None:
         try:
-            self._testimony.add(_DECODER.decode(records.rows.tobytes()))
+            self._testimony.add(entry := _DECODER.decode(records.rows.tobytes()))
+            if batch and entry.may_be_forgotten:
+                self._batches.setdefault(entry.place, BatchSet()).add(batch)
         except ValueError as error:
             log.warning("An entry of the witness cannot be read, and counts as lost: %s", error)

@@ -7,7 +7,6 @@
 """
 
 import math
-from collections.abc import Sequence
 from itertools import dropwhile
 from typing import Literal, Protocol
 
@@ -30,6 +29,7 @@ from beamloop.control.agent.evidence import CaptureTimes, Span
 from beamloop.control.agent.readback_lag import ReadbackLag
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline, continued
+from beamloop.control.epoch_pages import EpochList
 from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, Series, Setting
 from beamloop.control.series_ids import is_among, twin_of
 from beamloop.model.epochs import Epoch
@@ -105,15 +105,15 @@ class Counting:
     def counter_trouble(self) -> str | None:
         return NOTHING_SAVED if self._stuck_s(self._counted_at) > NOTHING_SAVED_S else self.leaps.trouble
 
-    def bars_moves(self, epochs: Sequence[Epoch], now: float) -> bool:
+    def bars_moves(self, epochs: EpochList, now: float) -> bool:
         """Whether the counter has fallen back to numbers that have a setting, or may yet."""
         if not self.leaps.has_fallen(now):
             return False
         run, watermark = self._timeline.run, self._timeline.frame
         return not self._epochs.steady or any(
             (watermark if it.end_frame is None else it.end_frame) > max(it.first_frame, self.leaps.reading)
-            for it in epochs
-            if it.run == run and it.kind == "steady"
+            for it in epochs.backwards_through_run(run)
+            if it.kind == "steady"
         )
 
     def unread_s(self, now: float) -> float:
@@ -191,11 +191,11 @@ class Counting:
             self._head.counter_rests = rests
             self._epochs.write(span.received)
 
-    def on_late_series(self, series: Series, epochs: Sequence[Epoch], now: float) -> None:
+    def on_late_series(self, series: Series, epochs: EpochList, now: float) -> None:
         """Give a transition to frames that the map has passed. Not during a command, whose epochs clients wait for."""
         if self._head.move or not series.run:
             return
-        after = min((it for it in epochs if it.run >= series.run), key=lambda it: it.place).at_version(0)
+        after = epochs.first_from_run(series.run).at_version(0)
         end_frame = after.first_frame if after.run == series.run else series.captured
         dating, age = self._timeline.dating, series.frame_age
         times = dating.starting_at(series.first_frame, series.captured, age[1]) if age else ()

@@ -22,6 +22,7 @@ from beamloop.control.agent.counter.counting import FORGOTTEN, is_passed_over
 from beamloop.control.agent.counter.leaps import LONGEST_UNREAD_S
 from beamloop.control.agent.readings import HIGHEST_FIRST_FRAME
 from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.epoch_pages import EpochList
 from beamloop.control.instrument import Series
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.other_pasts import caught_up_with_archive
@@ -43,6 +44,7 @@ WAIT_S = 0.5  # If a search takes longer, the next series is counted meanwhile.
 SEARCH_EVERY_S = 1.0
 TAIL_MARGIN_S = 10.0  # Of frames, beyond those that time allows. Higher numbers are taken for strays.
 NEWEST_GAPS = 4  # These are searched every time, and the older ones in turn.
+EPOCHS_A_LOOK = 400  # Gaps are sought among so many at a time.
 _BATCHES_A_WRITER = 4  # In one fetch.
 DATED_BY_ARMING = "series: No counter remembers this series, so its clock times count from when it was armed."
 
@@ -130,7 +132,7 @@ class ForgottenSeries:
             ):
                 continue
             run, count = timeline.run, timeline.counts.captured
-            its = (it for it in reversed(sequencer.catalogue.epochs) if it.run == run and not it.out_of_turn)
+            its = sequencer.catalogue.epochs.backwards_through_run(run)
             age_s = timeline.dating.age_s(
                 next((it for it in its if it.first_frame < count), timeline.epoch), count
             )
@@ -147,14 +149,17 @@ class ForgottenSeries:
     async def keep_searching_behind(
         self, raise_format: Callable[[], Awaitable[object]], alarm: Callable[[str | None], None]
     ) -> NoReturn:
-        sequencer, members, turn = self._sequencer, self._host.membership.members, 0
-        epochs, known, gaps = sequencer.catalogue.epochs, 0, list[Gap]()
+        sequencer, members = self._sequencer, self._host.membership.members
+        epochs, first, turn = sequencer.catalogue.epochs, 0, 0
         while True:
             await asyncio.sleep(SEARCH_EVERY_S)
-            if known != len(epochs):
-                known, gaps = len(epochs), gaps_in(epochs, sequencer.head.runs)
-            older, turn = gaps[:-NEWEST_GAPS], turn + 1
-            found = await self._search([*older[turn % (len(older) or 1) :][:1], *gaps[-NEWEST_GAPS:]])
+            recent = max(len(epochs) - EPOCHS_A_LOOK, 0)
+            newest = gaps_from(epochs, recent, sequencer.head.runs)[-NEWEST_GAPS:]
+            older = [gap for gap in gaps_from(epochs, first, sequencer.head.runs) if gap not in newest]
+            found = await self._search([*older[turn:][:1], *newest])
+            turn += 1
+            if turn >= len(older):  # Looks overlap, so that each short run lies whole in one of them.
+                first, turn = first + EPOCHS_A_LOOK // 2 if first < recent else 0, 0
             try:
                 if found and members.known.stored_format < OUT_OF_TURN_FORMAT:
                     if sequencer.head.first_format < OUT_OF_TURN_FORMAT:  # Its operator may want to go back.
@@ -213,6 +218,20 @@ class ForgottenSeries:
                 and not (await self._control_log.gather(whole=False))[0].set_apart
             )
         return False
+
+
+def gaps_from(epochs: EpochList, first: int, newest_series: Collection[str]) -> list[Gap]:
+    """The gaps among `EPOCHS_A_LOOK` epochs from this number on."""
+    in_turn = [epoch for epoch in epochs[first : first + EPOCHS_A_LOOK] if not epoch.out_of_turn]
+    if not in_turn:
+        return []
+    known_after = in_turn[0].run if first else 0  # Epochs before `first` may belong to this run.
+    late = (
+        epochs[number]
+        for number, (run, _) in epochs.out_of_turn.items()
+        if known_after < run <= in_turn[-1].run
+    )
+    return [gap for gap in gaps_in([*in_turn, *late], newest_series) if gap.first[0] > known_after]
 
 
 def gaps_in(epochs: Sequence[Epoch], newest_series: Collection[str]) -> list[Gap]:
