@@ -3,6 +3,8 @@
 import ctypes
 import errno
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -45,3 +47,10 @@ def test_a_tls_peer_that_leaves_is_no_bug(message, error, ends, monkeypatch):
     monkeypatch.setattr(process.os, "_exit", exits.append)
     process._end_on_bug(None, {"message": message, "exception": error})
     assert bool(exits) == ends
+
+
+@pytest.mark.parametrize(("role", "runs_behind"), [("worker", True), ("ledger", False)])
+def test_a_worker_runs_behind_the_other_roles(role, runs_behind):
+    script = f"import os; from beamloop.deploy.process import tune_for; tune_for({role!r}); print(os.nice(0))"
+    niceness = int(subprocess.check_output([sys.executable, "-c", script]))
+    assert (niceness >= process.WORKER_NICENESS) == runs_behind

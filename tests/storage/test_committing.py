@@ -5,6 +5,7 @@ import errno
 from random import Random
 
 import numpy as np
+import pytest
 
 from beamloop.errors import Refused
 from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records
@@ -102,3 +103,19 @@ def test_the_archive_is_not_given_a_batch_before_its_sync_nor_after_that_has_fai
         raise OSError(errno.EIO, "Input/output error")
 
     run_with_log(story)
+
+
+@pytest.mark.parametrize("device_share", [0.0, 1.0])
+def test_slow_commits_put_a_disk_behind_only_if_the_device_took_the_time(device_share):
+    async def story(world, log):
+        async def slow(function, *arguments):
+            await log.host.offload(function, *arguments)
+            await asyncio.sleep(took_s := 0.3 if arguments else 0.001)  # The probe of a sync has none.
+            return device_share * took_s
+
+        log.host.time_device = slow
+        for number in range(4):
+            await log.append([batch_of(number, 2 << 20)])
+        return log.times.behind(log.host.now()), log.precedence.short
+
+    assert run_with_log(story) == (bool(device_share),) * 2

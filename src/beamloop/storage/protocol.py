@@ -201,6 +201,7 @@ class Pulse(Message, frozen=True):
 
     waited_s: float  # By the batch that has waited longest for this node's disk.
     stalled_s: float = math.inf  # By the oldest write or read. A disk that is only slow keeps ending them.
+    behind: bool = False  # Its disk has more to write than it can, by the device's own time.
 
 
 class AskHoldings(Message, frozen=True):

@@ -268,7 +268,7 @@ class Storage:
         return BatchSizes(await self.log.sizes(request.batches))
 
     async def _pulse(self, _: AskPulse, __: memoryview) -> Answer:
-        return Pulse(self.log.waited_s, self.log.stalled_s)
+        return Pulse(self.log.waited_s, self.log.stalled_s, self.log.times.behind(self._host.now()))
 
     async def _pause(self, request: PauseRepair, _: memoryview) -> Answer:
         self.peers.excuse(request.names, request.for_s)

@@ -75,7 +75,7 @@ class Writer:
         self._late_at = -math.inf  # The same, on the first sign of it.
         self._as_wide_at = -math.inf  # When its partner's link was last no worse than another.
         self._partner: tuple[Peer | None, float] = None, 0.0  # Who confirmed the last pixels, and since when.
-        self._queued_at = -math.inf  # When a partner's disk was last found to have a long queue.
+        self._queued_at = -math.inf  # When a partner last said that its disk was behind.
         self.copied = RateMeter()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
@@ -265,15 +265,14 @@ class Writer:
         # The partner's disk probably has as long a queue as this one, and a third copy would lengthen another's.
         queue_s = saturated * QUEUED_COMMITS * self._log.sync_s + self._log.waited_s
         overdue = late_s > min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S) + queue_s
+        if pulse and pulse.behind:
+            self._queued_at = now
         if pulse is None:
             delay = _Delay.STOPPED if silent_s > self._pulse_within_s else _Delay.NONE
         elif min(pulse.waited_s, pulse.stalled_s, silent_s) > SILENCE_S + self._log.sync_s + queue_s:
             delay = _Delay.STOPPED
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE
-            timed = partner.holdings and partner.holdings.sync_s  # Until then, its syncs may be what is slow.
-            if timed and pulse.waited_s > SILENCE_S + QUEUED_COMMITS * max(timed, self.sync_s):
-                self._queued_at = now
         elif partner.copies.path_is_free:  # A processor is short. Putting copies off would only add work.
             delay = _Delay.NONE
         else:

@@ -1,0 +1,26 @@
+"""A thread's time asleep, which stands for the time of the device that it waits for."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from beamloop.net.scheduling import thread_times_s, time_asleep
+
+
+def compute_for(seconds):
+    until = time.thread_time() + seconds
+    while time.thread_time() < until:
+        pass
+
+
+def test_sleeping_counts_and_computing_does_not():
+    assert time_asleep(time.sleep, 0.05) > 0.04
+    began = time.monotonic()
+    assert time_asleep(compute_for, 0.05) < time.monotonic() - began - 0.04
+
+
+def test_a_thread_that_ends_leaves_no_file_open():
+    before = set(Path("/proc/self/fd").iterdir())
+    with ThreadPoolExecutor() as threads:
+        threads.submit(thread_times_s).result()
+    assert len(set(Path("/proc/self/fd").iterdir())) <= len(before)
