@@ -275,6 +275,9 @@ class VerdictState:
         self._weigh_up_to(number)
         self._history.sum_up(number)
 
+    def contenders(self, numbers: Table) -> Table:
+        return self._history.contenders(numbers)
+
     def without_yield(self, numbers: Table) -> Table:
         self._weigh_up_to(self.newest)
         return self._history.without_yield(numbers)

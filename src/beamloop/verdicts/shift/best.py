@@ -30,7 +30,7 @@ _FIRST_TRIED = (
 )
 _NEAR = np.array([side * distance for distance in range(1, _FIRST_TRIED + 1) for side in (-1, 1)])
 
-NEWEST_CONTENDERS = HIGHEST_CONTENDERS = 1000
+NEWEST_CONTENDERS, HIGHEST_CONTENDERS = 1000, 64
 _MOST_OUTCOMES = 10_000  # When full, the older half is forgotten.
 EVIDENCE_WORK = 100  # Of unpacking or comparing evidence, in units of about 5 microseconds.
 _LOOK_WORK, _RIVALS_A_WORK, _MOST_AT_ONCE = 20, 20, 8192
@@ -96,20 +96,22 @@ def merit_of(evidence: Evidence) -> Table:
 
 
 class Field(NamedTuple):
-    """The epochs that compete in one search, in rising order. The other arrays have a row for every epoch."""
+    """The epochs that compete in one search, in rising order. The other arrays have a row for each of them."""
 
     numbers: Table
     merits: Table
-    within: Table  # The yield's `Course.within`, summed over all earlier stays.
+    within: Table  # The yield's `Course.within`, summed over the stays before its start, and before its end.
     variance: Table  # Likewise.
-    starts_s: Table  # The seconds of all earlier epochs.
+    starts_s: Table  # Likewise, the seconds of all epochs.
 
 
 class _Pairs:
     """Pairs of a rival and the epoch that it may beat. Either may be one epoch for all pairs."""
 
     def __init__(self, rivals: Table, numbers: Table | int, field: Field) -> None:
-        self.earlier, self.later = np.minimum(rivals, numbers), np.maximum(rivals, numbers)
+        # Their rows in the field.
+        self.earlier = field.numbers.searchsorted(np.minimum(rivals, numbers))
+        self.later = field.numbers.searchsorted(np.maximum(rivals, numbers))
         self.sign = np.sign(rivals - numbers)
         self.before, self.after = (
             field.merits.take(self.earlier)["end"],
@@ -118,7 +120,7 @@ class _Pairs:
         self.rise = self.after["log_yield"] - self.before["log_yield"]
 
     def between(self, totals: Table) -> Table:
-        return np.asarray(totals[self.later] - totals[self.earlier + 1])
+        return np.asarray(totals[self.later, 0] - totals[self.earlier, 1])
 
 
 class Shift(Protocol):
@@ -139,16 +141,16 @@ class Ranking:
         self._limit_deviations = least_deviations(CHANGE_ODDS)
         self._resolution_deviations = least_deviations(STANDARDS["resolution"].odds)
         self._outcomes: dict[tuple[int, int], tuple[Hashable, _Outcome]] = {}
-        self._victors = np.zeros(0, np.int64)  # How far from each epoch the one lies that has last beaten it.
+        self._victors = np.zeros(0, np.int32)  # How far from each epoch the one lies that has last beaten it.
 
     def search(self, field: Field, shift: Shift) -> Search:
         """None if an undecided rival may be better. In a circle of comparisons, the highest certain yield decides."""
-        numbers = _contenders(field)
-        ranked = numbers[np.argsort(-field.merits["certain_yield"][numbers], kind="stable")]
+        ranked = field.numbers[np.argsort(-field.merits["certain_yield"], kind="stable")]
         if len(self._outcomes) > _MOST_OUTCOMES:
             self._outcomes = dict(list(self._outcomes.items())[_MOST_OUTCOMES // 2 :])
-        competes = np.zeros(max(len(field.merits), len(self._victors)) + _FIRST_TRIED, bool)
-        competes[ranked], self._victors = True, with_room(self._victors, len(field.merits))
+        self._victors = with_room(self._victors, field.numbers.max(initial=0) + 1)
+        competes = np.zeros(len(self._victors) + _FIRST_TRIED, bool)
+        competes[ranked] = True
         for some in _in_parts(ranked):
             victors = some + self._victors[some]
             stand = (victors != some) & competes.take(victors, mode="clip")
@@ -237,11 +239,12 @@ class Ranking:
             )
 
 
-def _contenders(field: Field) -> Table:
-    older, newest = field.numbers[:-NEWEST_CONTENDERS], field.numbers[-NEWEST_CONTENDERS:]
+def contenders(numbers: Table, certain_yields: Table) -> Table:
+    """Those of these epochs that compete, in rising order as they are. `certain_yields` has every epoch's."""
+    older, newest = numbers[:-NEWEST_CONTENDERS], numbers[-NEWEST_CONTENDERS:]
     if len(older) > HIGHEST_CONTENDERS:
-        highest = np.argpartition(-field.merits["certain_yield"][older], HIGHEST_CONTENDERS)
-        older = np.sort(older[highest[:HIGHEST_CONTENDERS]])
+        highest = np.argpartition(-certain_yields[older], HIGHEST_CONTENDERS)[:HIGHEST_CONTENDERS]
+        older = np.sort(older[highest])
     return np.concatenate([older, newest])
 
 

@@ -20,11 +20,21 @@ from beamloop.verdicts.evidence import CONFIRM_S, Evidence, Lessons, pack, unpac
 from beamloop.verdicts.jet.reversals import Jump
 from beamloop.verdicts.jet.upset import wait_for
 from beamloop.verdicts.ratios import STANDARDS
-from beamloop.verdicts.shift.best import EVIDENCE_WORK, MERIT, Field, Ranking, Search, finish, merit_of
+from beamloop.verdicts.shift.best import (
+    EVIDENCE_WORK,
+    MERIT,
+    Field,
+    Ranking,
+    Search,
+    contenders,
+    finish,
+    merit_of,
+)
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
 from beamloop.verdicts.shift.by_epoch import in_order
 from beamloop.verdicts.shift.comparability import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.shift.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
+from beamloop.verdicts.shift.running_totals import RunningTotals
 
 UNPACKED_EPOCHS = 96
 
@@ -40,13 +50,14 @@ _STATE = np.dtype(
         ("has_yield", bool),
         ("has_end", bool),
         ("seconds", float),
+        ("certain_yield", float),  # As its merit last had it.
         ("changed_at", np.int64),  # By a count of all changes to spans and evidence.
     ]
 )
 _COUNTERS = np.dtype(
     [
         ("changes", np.int64),
-        ("summed", np.int64),  # The totals are right up to this epoch.
+        ("summed", np.int64),  # The stays are right up to this epoch.
         ("timed", np.int64),  # And so are the starts up to this one.
     ]
 )
@@ -102,18 +113,14 @@ class ShiftEvidence:
         self._kinds = store.sequence(f"{name} kinds", Indexed)
         self._states, self._merits = (
             store.column(f"{name} states", _STATE),
-            store.column(f"{name} merits", MERIT),
+            store.paged_column(f"{name} merits", MERIT),
         )
         self._counters = store.column(f"{name} counters", _COUNTERS)
         self._ranking = Ranking(config)
         self._starts_s = store.column(
             f"{name} starts", float
         )  # For each epoch, the seconds of all before it.
-        sums = float, len(NOTHING_BETWEEN.as_row())
-        self._stays = store.column(f"{name} stays", sums)  # Each epoch's own `Between`.
-        self._totals = store.column(
-            f"{name} totals", sums
-        )  # For each epoch, the sums over all stays before it.
+        self._stays = RunningTotals(store, f"{name} stays", len(NOTHING_BETWEEN.as_row()))  # Of `Between`.
         self._changed = store.numbers(f"{name} changed")  # Since stays were last marked as due.
         self._judge = lru_cache(maxsize=128)(judge)
 
@@ -346,17 +353,25 @@ class ShiftEvidence:
             yield EVIDENCE_WORK
             self._note_merit(number)
             self._sum_up_to(number)  # While its evidence is unpacked, and not all in one later step.
-        self._sum_up_to(end - 1)
-        self.seconds_between(-1, end - 1)
-        merits, totals = self._merits.rows(end), self._totals.rows(end)
-        within, variance = (totals[:, int(column)].copy() for column in _COLUMNS.of("yield")[:2])
-        numbers = numbers[merits["certain_yield"][numbers] > 0]
-        field = Field(numbers, merits, within, variance, self._starts_s.rows(end).copy())
+        numbers = self.contenders(numbers[self._states.rows(end)["certain_yield"][numbers] > 0])
+        self._sum_up_to(end)
+        self.seconds_between(-1, end)
+        starts_s, sides = self._starts_s.rows(end + 1), (numbers, numbers + 1)
+        totals = np.stack([self._stays.before(side) for side in sides], axis=1)
+        within, variance = (totals[..., int(column)] for column in _COLUMNS.of("yield")[:2])
+        field = Field(
+            numbers, self._merits.take(numbers), within, variance, starts_s[np.stack(sides, axis=1)]
+        )
         return (yield from self._ranking.search(field, self))
+
+    def contenders(self, numbers: Table) -> Table:
+        """Those of these epochs, which are in rising order, that a search would look at."""
+        return contenders(numbers, self._states.rows(numbers.max(initial=0) + 1)["certain_yield"])
 
     def _note_merit(self, number: int) -> None:
         if not (state := self._states.rows(number + 1)[number])["has_merit"]:
-            self._merits.rows(number + 1)[number], state["has_merit"] = merit_of(self.evidence(number)), True
+            self._merits[number] = merit = merit_of(self.evidence(number))
+            state["certain_yield"], state["has_merit"] = merit["certain_yield"], True
 
     def is_same_setting(self, number: int, other: int) -> bool:
         """False if their knobs are not known."""
@@ -370,8 +385,8 @@ class ShiftEvidence:
         ) <= earlier:  # A live verdict must not wait for old epochs to be unpacked.
             return NOTHING_BETWEEN
         self._sum_up_to(later)
-        totals = self._totals.rows(later + 1)
-        return Between.of_row((totals[later] - totals[earlier + 1]).tolist())
+        before, after = self._stays.before(np.array([earlier + 1, later]))
+        return Between.of_row((after - before).tolist())
 
     def _sum_up_to(self, end: int) -> None:
         counters = self._counters.rows(1)[0]
@@ -381,16 +396,10 @@ class ShiftEvidence:
         for number in *filter(self.is_steady, changed), *self.judged_against_any(changed):
             self._states.rows(number + 1)["stay_is_due"][number] = True
         self._changed.clear()
-        due, stays, totals = (
-            self._states.rows(end)["stay_is_due"],
-            self._stays.rows(end),
-            self._totals.rows(end + 1),
-        )
+        due = self._states.rows(end)["stay_is_due"]
         for number in (first + np.flatnonzero(due[first:])).tolist():
             stay = Between.of_stay(self.evidence(number), self.evidence(self.reference_of(number)))
-            stays[number], due[number] = stay.as_row(), False
-        totals[first + 1 :] = stays[first:]
-        np.cumsum(totals[first:], axis=0, out=totals[first:])
+            self._stays[number], due[number] = stay.as_row(), False
         counters["summed"] = end
 
     def seconds_between(self, earlier: int, later: int) -> float:
