@@ -136,7 +136,7 @@ def test_lost_packets_stay_out_of_pedestals_and_the_calibration_names_its_storag
     assert np.array_equal(made.pedestal, PEDESTAL)
     assert made.storage_cell == 3
     burst = DETECTOR.write(tmp_path, "burst", darks[:2], settings=[15 << 8, 0])
-    with pytest.raises(InputError, match="storage cells 0, 15"):
+    with pytest.raises(InputError, match="0 dark frames in gain stage G0 of storage cell 0"):
         calibrate(PHOTON_EV, [burst], gain=[tmp_path / "gain.npy"], out=tmp_path / "made.npz")
 
 

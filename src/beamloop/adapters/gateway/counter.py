@@ -82,7 +82,6 @@ class Counter:
             self._assign,
             cluster.nodes("edge"),
             (self._read_unasked, self._assign_unasked),
-            lambda: self._lead.register.id if self._lead.register else 0,
         )
         answer_health(self.router, self._health)
 
