@@ -144,6 +144,12 @@ class Verdict(Snapshot, frozen=True):
     held_s: float = 0.0
     wait_s: float = 0.0  # No call comes sooner after the move, since it may have upset the jet.
     so_far: SoFar = SoFar()  # Only in an epoch's own verdict, on all its frames.
+    # While the yield is undecided, once the wait is over: the chances that it is higher and that it is lower than at
+    # the other setting. The rest is the chance that the move did nothing.
+    chance_better: float | None = None
+    chance_worse: float | None = None
+    # What would settle an undecided yield: waiting, `beamloop try`, or what `detail` names.
+    settled_by: Literal["waiting", "trial", "see_detail"] | None = None
 
 
 class Contrast(Snapshot, frozen=True):
