@@ -33,7 +33,6 @@ class OneMachine(Overload):
 
 def test_catching_up_costs_no_frame_and_other_work_gives_way_too(monkeypatch):
     shortages = []
-    monkeypatch.setattr(Precedence, "note_save", lambda *_: None)
     monkeypatch.setattr(Precedence, "note_shortage", lambda _: shortages.append(True))
     run = OneMachine(1.8, 26)
     assert not run.lost.any()

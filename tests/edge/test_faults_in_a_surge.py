@@ -8,7 +8,7 @@ import pytest
 
 from beamloop.edge.lane import Lane
 from beamloop.edge.packing import Packed
-from beamloop.edge.sending.block import Block
+from beamloop.edge.sending.block import Block, State
 from beamloop.edge.sending.holdings import Holdings
 from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.model.records import Kind
@@ -101,17 +101,17 @@ def test_a_record_is_sent_again_if_its_node_returns_the_raw_block_too_and_then_d
     outbox, record = Outbox(5.0, 1 << 30), Packed(None, [memoryview(bytes(100))])
     late, other = (Channel(node, credit_bytes=1, troubled=False) for node in range(2))
     outbox.channels += [late, other]
-    outbox.add(block := Block(0, 1, info_for(0, 1), np.zeros((1, 2, 2)), 1000, 0.0))
+    outbox.held.add(block := Block(0, 1, info_for(0, 1), np.zeros((1, 2, 2)), 1000, 0.0))
     assert outbox.assign([late], 0.0)
     outbox.find_overdue(1.5)
     assert outbox.assign([other], 1.5)
     outbox.returned(late, 0, record, 1.6)
     late.troubled = True
-    assert outbox.assign([other], 1.6) == [(other, block)]
+    assert not outbox.assign([other], 1.6)  # That node has the raw block.
     outbox.returned(other, 0, record, 1.7)
     outbox.closed(other, 1.8, by_lane=False)
     late.troubled = False
-    assert outbox.assign([late], 1.9) == [(late, block)]
+    assert [sent.block for sent in outbox.assign([late], 1.9)] == [block]
 
 
 @pytest.mark.parametrize("under_way", [False, True])
@@ -121,24 +121,10 @@ def test_a_full_lane_gives_up_a_record_that_was_synced_before_one_that_was_not(u
         held.add(block := Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
         held.add_record(block, Packed(None, [memoryview(bytes(10_000))]), 0.0)
         blocks.append(block)
-    held.note_kept(blocks[1])
-    held.queue_record(blocks[1], 0.1)  # Its node has gone.
+    blocks[1].kept_once = True
+    held.move(blocks[1], State.KEPT, 0.0)
+    held.move(blocks[1], State.RECORD, 0.1)  # Its node has gone.
     if under_way:
-        held.records.discard(1)
-    assert not held.release_a_kept()
-    assert held.next_to_drop(0.2) is blocks[1]
-
-
-@pytest.mark.parametrize("same_machine", [False, True])
-def test_a_full_network_holds_back_only_the_raw_blocks_that_cross_it(same_machine):
-    outbox, channel = (
-        Outbox(5.0, 1 << 30),
-        Channel(0, credit_bytes=1, troubled=False, same_machine=same_machine),
-    )
-    outbox.channels.append(channel)
-    outbox.hear(0, 0.0, 0.0, saturated=False, crossing=True)
-    outbox.routes[0].saturated = True  # So a slow answer is not put down to a long way.
-    outbox.add(Block(0, 1, info_for(0, 1), np.zeros((1, 2, 2)), 1000, 0.0))
-    assert outbox.assign([channel], 0.0)
-    outbox.returned(channel, 0, Packed(None, [memoryview(bytes(100))]), 0.5)
-    assert (outbox.routes[0].raw.size_bytes >= 1000) == same_machine
+        held.move(blocks[1], State.SENT, 0.1)
+    assert not held.kept
+    assert held.next_to_free(0.2) is blocks[1]

@@ -5,9 +5,10 @@ import asyncio
 import numpy as np
 import pytest
 
+from beamloop.edge.protocol import Credit, Shortage
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
-from beamloop.edge.sending.send_order import SendOrder
+from beamloop.edge.sending.send_order import RecordOrder
 from tests.edge.hutch import RUN_FRAMES, Hutch
 from tests.storage.site import info_for
 
@@ -54,7 +55,7 @@ def test_nodes_keep_their_partners_while_other_traffic_takes_half_of_a_link():
 
 def waits_after_a_surge(surge_s):
     """Five times the capacity, and then a fifth of it for 20 s. The waits of later blocks, and the longest of all."""
-    backlog, waits_s, credit = SendOrder(60.0, 100), np.full(100 * (surge_s + 20), np.inf), 0
+    backlog, waits_s, credit = RecordOrder(60.0), np.full(100 * (surge_s + 20), np.inf), 0
     for frame in range(len(waits_s) + 6000):
         now = frame / 100
         if frame < len(waits_s):
@@ -83,7 +84,7 @@ def behind_with_reducing():
     outbox.frame_bytes = RAW_BYTES
     outbox.channels += [Channel(n, 1 << 40, troubled=False, same_machine=n == 0) for n in range(4)]
     for ticket in range(8):
-        outbox.add(Block(ticket, 1, info_for(ticket, 1), None, RAW_BYTES, 0.0))
+        outbox.held.add(Block(ticket, 1, info_for(ticket, 1), None, RAW_BYTES, 0.0))
     return outbox
 
 
@@ -94,5 +95,6 @@ def test_only_one_large_raw_block_tries_a_path_that_has_carried_only_records():
 
 def test_no_raw_block_is_sent_into_a_network_that_has_lately_been_full():
     outbox = behind_with_reducing()
-    outbox.hear(0, 0.0, -5.0, saturated=False, crossing=True)
+    outbox.hear(outbox.channels[0], Credit(shortage=Shortage.NETWORK), -5.0)
+    outbox.hear(outbox.channels[0], Credit(), -4.0)
     assert not outbox.assign(outbox.channels, 0.2)

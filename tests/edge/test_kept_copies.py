@@ -45,7 +45,7 @@ def test_a_raw_lane_with_little_memory_loses_no_pixels_and_is_answered_only_afte
     site = Site(edges=2, hit_bytes=60_000)
 
     async def story():
-        widen = await surge(site, _max_bytes=3_000_000)
+        widen = await surge(site, max_bytes=3_000_000)
         assert frames_in(site, Kind.FRAMES, "edge0") == site.offered_at.keys()
         assert frames_in(site, Kind.ROWS, "edge1") | site.saved_at.keys() == site.offered_at.keys()
         assert len(site.saved_at) < len(site.offered_at) / 4 and site.fewest_copies() == 2
@@ -80,7 +80,7 @@ def test_a_node_that_restarts_copies_what_it_had_kept_and_its_lane_has_released(
     site = Site(edges=2, hit_bytes=60_000)
 
     async def story():
-        (await surge(site, _max_bytes=3_000_000))()
+        (await surge(site, max_bytes=3_000_000))()
         site.world.power_loss("edge0")
         site.world.start("edge0")
         await site.flush()

@@ -19,6 +19,7 @@ from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.net import wire
 from beamloop.sim.virtual.network import VirtualConnection
 from tests.edge.overload import Overload
+from tests.edge.test_rows_ahead import OneLane
 from tests.storage.site import SHAPE, Site, info_for
 
 PIXELS = np.zeros((1, *SHAPE), np.uint16)
@@ -123,22 +124,21 @@ def test_no_block_is_dropped_before_its_window_has_passed():
     outbox.channels.append(channel)
     ages_s = []
     for step in range(400):
-        outbox.add(Block(step, 1, info_for(step, 1), None, 0, now := step / 100))
-        for _, block in outbox.assign([channel] * (step % 2), now):
+        outbox.held.add(Block(step, 1, info_for(step, 1), None, 0, now := step / 100))
+        for _, block, _ in outbox.assign([channel] * (step % 2), now):
             outbox.saved(channel, block.ticket, now)
         ages_s += [now - block.offered_at for block in outbox.age_out(now)]
     assert ages_s and min(ages_s) > 1.0
 
 
 def test_a_lane_reduces_no_more_blocks_at_once_than_it_has_cores():
-    site, busy = Site(threads=8), []
+    site, busy = OneLane(threads=8), []
     (host := site.world.host("detector")).cores = 2
 
     async def story():
-        lane = Lane(host, site.edges)
-        lane._reduce_forever = lambda: busy.append(1) or asyncio.Event().wait()
-        async with lane:
-            await asyncio.sleep(0.1)
+        await site.begin(None)
+        host.compute = lambda *_: busy.append(1) or asyncio.Event().wait()
+        await site.send(range(4000, 4040))
 
     site.world.run(story())
     assert len(busy) == 2

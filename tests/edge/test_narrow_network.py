@@ -193,9 +193,11 @@ def test_a_lane_that_needs_fewer_connections_closes_none_that_is_owed_an_answer(
         await site.start(lanes=1, lane_hosts=["edge0"])
         narrow_way(site.world, ["edge0"], 0.5e6)
         await site.beam(4, blocks_per_s=60, frames=6)
+        for _ in range(9):  # More than the first connection has credit for.
+            await site.beam(0.001, blocks_per_s=1000, frames=12)
         (lane := site.lanes[0])._outbox.sends_raw = lambda _: False
         resent_blocks = lane.resent_blocks
-        assert sum(bool(it.kept) for it in lane._connections) > 1
+        assert sum(channel.in_use for channel in lane._connections) > 1
         await site.flush()
         await asyncio.sleep(0.1)
         assert lane.resent_blocks == resent_blocks and not site.lost

@@ -12,6 +12,7 @@ from beamloop.edge.sending.holdings import Holdings
 from beamloop.edge.sending.near_miss_policy import NearMissPolicy
 from beamloop.model.records import are_near_misses
 from beamloop.storage.space import Space
+from beamloop.storage.writer import Writer
 from tests.edge.test_reducing_lanes import EDGES, it, spotted  # noqa: F401
 from tests.science.frames import are_hits, numbered
 
@@ -112,7 +113,7 @@ class Queue:
     """One of a lane's two queues, with the policy that watches it."""
 
     def __init__(self, name):
-        self.policy = NearMissPolicy(held := Holdings(5.0, 1 << 30), 1 << 30)
+        self.policy = NearMissPolicy(held := Holdings(5.0, 1 << 30))
         self.order, self.tickets = getattr(held, name), itertools.count()
 
     def add(self, count, now):
@@ -122,6 +123,7 @@ class Queue:
     def finish(self, count, now):
         for _ in range(min(count, len(self.order))):
             self.order.discard(self.order.oldest.ticket)
+            self.order.taken.note(now)
             self.order.done(now)
 
     def has_room(self, now):
@@ -129,21 +131,23 @@ class Queue:
         return self.policy.has_room(now)
 
 
-@pytest.mark.parametrize(("name", "wait_s"), [("raw", 0.4), ("records", 1.0)])
-def test_near_misses_give_way_to_an_overload_until_it_ends(name, wait_s):
-    """Twice as many blocks come as are done, so the oldest has waited for half of the time."""
-    queue, waits_s = Queue(name), []
-    for now in np.arange(0, 4, 0.01):
-        queue.add(2, now), queue.finish(1, now)
-        if not queue.has_room(now):
-            waits_s.append(now - queue.order.oldest.queued_at)
-    assert wait_s < waits_s[0] < 1.35 * wait_s and np.diff(waits_s).max() < 0.02 and waits_s[-1] > 1.9
-    queue.finish(1000, 4.0)
-    assert queue.has_room(4.0)
+@pytest.mark.parametrize("name", ["raw", "records"])
+@pytest.mark.parametrize("times", [1.2, 2, 10])
+def test_near_misses_give_way_to_an_overload_before_any_block_is_lost_and_until_it_ends(name, times):
+    queue, now = Queue(name), 0.0
+    while queue.has_room(now := now + 0.05):
+        queue.add(round(5 * times), now), queue.finish(5, now)
+    assert len(queue.order) / 100 < max(queue.order.window_s, 1.5 * times)  # The wait of the newest.
+    assert now - queue.order.oldest.offered_at < 0.8 * queue.order.window_s
+    while now - queue.order.oldest.offered_at > 0.4:
+        assert not queue.has_room(now)
+        queue.add(1, now := now + 0.05), queue.finish(min(20, len(queue.order) - 1), now)
+    queue.finish(1000, now)
+    assert queue.has_room(now)
 
 
 @pytest.mark.parametrize(
-    ("name", "stall_s"), [("raw", 0.6), ("raw", 2.0), ("records", 2.0), ("records", 10.0)]
+    ("name", "stall_s"), [("raw", 0.6), ("raw", 2.0), ("raw", 4.5), ("records", 2.0), ("records", 40.0)]
 )
 def test_near_misses_are_kept_while_the_backlog_of_a_stall_is_worked_off(name, stall_s):
     queue = Queue(name)
@@ -156,6 +160,41 @@ def test_near_misses_are_kept_while_the_backlog_of_a_stall_is_worked_off(name, s
     assert not queue.order
 
 
-def test_near_misses_give_way_once_frames_have_used_up_half_of_their_window():
-    (queue := Queue("raw")).add(10, 0.0)
-    assert [queue.has_room(now) for now in (2.4, 2.6)] == [True, False]
+@pytest.mark.parametrize(("burst_s", "kept"), [(3.5, True), (5.5, False)])
+def test_a_burst_keeps_its_near_misses_if_it_will_be_done_within_its_window(burst_s, kept):
+    (queue := Queue("raw")).add(round(100 * burst_s), 0.0)
+    room = []
+    for now in np.arange(0, 3.4, 0.01):
+        queue.finish(1, now)
+        room.append(queue.has_room(now))
+    assert all(room) == kept
+
+
+@EITHER_LANE
+def test_crystals_that_wait_for_most_of_the_window_keep_their_pixels(it, threads):  # noqa: F811
+    it.hutch.edits = {"min_peaks": 150}
+
+    async def story():
+        await it.start(threads=threads)
+        it.hutch.world.pause("lane")
+        for step in range(20):
+            it.offer(np.roll(spotted(), step, 2))
+        await asyncio.sleep(4)
+        it.hutch.world.resume("lane")
+        await it.lane.flush()
+
+    it.hutch.run(story)
+    assert [bool(row["pixel_bytes"]) for row in it.rows().values()] == [True] * 20
+
+
+@EITHER_LANE
+def test_near_misses_are_kept_while_second_copies_wait_for_the_network(it, threads, monkeypatch):  # noqa: F811
+    it.hutch.edits = {"min_peaks": 150}
+    monkeypatch.setattr(Writer, "narrow", True)
+
+    async def story():
+        await it.start(threads=threads)
+        await asyncio.sleep(1)
+        assert await fate(it, spotted()) == "kept"
+
+    it.hutch.run(story)

@@ -2,9 +2,12 @@
 
 from collections import deque
 
+from beamloop.edge.credit import Account, Allowance, Credits
 from beamloop.edge.packing import Packed
+from beamloop.edge.protocol import Credit, Shortage
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
+from beamloop.edge.sending.periods import Periods
 from tests.storage.site import info_for
 
 STEP_S, WINDOW_S, LATENCY_STEPS = 0.01, 5.0, 3
@@ -17,20 +20,25 @@ def run(speed, seconds):
     delays_s, lost, allowance, under_way = {}, [], 0.0, deque([[]] * LATENCY_STEPS)
     for step in range(round(seconds / STEP_S)):
         now = step * STEP_S
-        outbox.add(Block(step, 1, info_for(10 * step, 10), None, 0, now))
+        outbox.held.add(Block(step, 1, info_for(10 * step, 10), None, 0, now))
         for block in under_way.popleft():
             if outbox.saved(channel, block.ticket, now):
                 delays_s[block.offered_at] = now - block.offered_at
         lost += outbox.age_out(now)
         sends, allowance = divmod(allowance + speed(now), 1)
-        under_way.append([block for _, block in outbox.assign([channel] * int(sends), now)])
+        under_way.append([block for _, block, _ in outbox.assign([channel] * int(sends), now)])
     return delays_s, lost
 
 
-def test_after_a_short_outage_new_frames_are_fresh_at_once_and_none_is_lost():
+def test_after_a_short_outage_results_are_fresh_at_once_and_no_block_waits_longer_than_the_outage():
     delays_s, lost = run(lambda t: 0 if t < 1 else 1.5, seconds=8)
-    assert not lost
-    assert max(delay_s for offered_at, delay_s in delays_s.items() if offered_at > 1) < 0.35
+    assert not lost and max(delays_s.values()) < 1.1
+    openings_s = [
+        delay_s
+        for at, delay_s in delays_s.items()
+        if at > 1 and Periods(1000).place_of(round(1000 * at))[1] < 0
+    ]
+    assert len(openings_s) > 60 and max(openings_s) < 0.35
 
 
 def test_an_edge_that_only_just_keeps_up_loses_nothing_after_a_long_outage():
@@ -49,41 +57,44 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
 
 
 def test_a_spare_node_that_was_given_too_much_is_used_again_at_once():
-    outbox, home, spare = (
-        Outbox(5.0, 1),
-        *(Channel(n, credit_bytes=1 << 30, troubled=False) for n in range(2)),
-    )
+    outbox, credits = Outbox(5.0, 1 << 30), Credits()
+    home, spare = (Channel(node, credit_bytes=1 << 30, troubled=False) for node in range(2))
     outbox.channels += home, spare
+    accounts = {home: Account(), spare: Account(raw=Allowance(size_bytes=10))}
     free_at, answers, saved = {home: 0.0, spare: 0.0}, [], 0
     for step in range(400):
         now = step * STEP_S
-        outbox.add(Block(step, 1, info_for(step, 1), None, 0, now))
-        for _, channel, ticket in [answer for answer in answers if answer[0] <= now]:
-            outbox.saved(channel, ticket, now)
+        outbox.held.add(Block(step, 1, info_for(step, 1), None, 1, now))
+        for _, (channel, block, departure) in [answer for answer in answers if answer[0] <= now]:
+            credits.note_answer(accounts[channel], departure, 1, now, raw=True)
+            outbox.saved(channel, block.ticket, now)
             saved += channel is spare
+        for channel, account in accounts.items():
+            outbox.hear(channel, credits.credit_for(account, now), now)
         answers = [answer for answer in answers if answer[0] > now]
-        for channel, block in outbox.assign([home, spare] * 8, now):
-            free_at[channel] = max(free_at[channel], now) + 0.04
-            answers.append((free_at[channel], channel, block.ticket))
+        for sent in outbox.assign([home, spare] * 8, now):
+            free_at[sent.channel] = max(free_at[sent.channel], now) + 0.04
+            answers.append((free_at[sent.channel], sent))
     assert saved > 0.8 * 4 / 0.04
 
 
 def with_one_channel():
     outbox, channel = Outbox(5.0, 1 << 20), Channel(0, credit_bytes=1 << 30, troubled=False)
     outbox.channels.append(channel)
-    outbox.add(block := Block(0, 1, info_for(0, 1), None, 0, 0.0))
+    outbox.held.add(block := Block(0, 1, info_for(0, 1), None, 0, 0.0))
     return outbox, channel, block
 
 
 def test_a_record_is_not_sent_again_while_its_node_saves_others_over_a_full_network():
     outbox, channel, block = with_one_channel()
-    outbox.reduced(block, Packed(None, [memoryview(b"record")]), 0.0)
+    outbox.held.add_record(block, Packed(None, [memoryview(b"record")]), 0.0)
     assert outbox.assign([channel], 0.0)
     for now in range(1, 20):
-        outbox.hear(0, 0.0, now, saturated=False, crossing=True)
+        outbox.hear(channel, Credit(shortage=Shortage.NETWORK), now)
         outbox.saved(channel, now, now)
         outbox.find_overdue(now)
-    assert not outbox.resent_blocks
+    assert not channel.overdue
+    outbox.channels.append(Channel(1, troubled=False))
     outbox.find_overdue(25.0)
     assert outbox.resent_blocks == 1
 

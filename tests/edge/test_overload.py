@@ -75,7 +75,7 @@ def test_a_block_that_ages_out_at_a_node_is_settled_by_the_answer_or_soon_after(
     outbox, channel = Outbox(1.0, 1), Channel(0, credit_bytes=1, troubled=False)
     outbox.channels.append(channel)
     for ticket in range(2):
-        outbox.add(Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
+        outbox.held.add(Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
     assert len(outbox.assign([channel] * 2, 0.9)) == 2
     assert not outbox.age_out(1.1) and outbox.unsettled_blocks == 2
     assert outbox.saved(channel, 0, 1.2).ticket == 0

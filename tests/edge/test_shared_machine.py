@@ -5,7 +5,6 @@ import pytest
 from tests.edge.overload import Overload
 
 CORES = 3
-UNAWARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lanes do not know of each other.")
 
 
 class SharedMachine(Overload):
@@ -34,7 +33,7 @@ class SharedMachine(Overload):
         return counted
 
 
-@pytest.mark.parametrize("threads", [1, pytest.param(CORES, marks=UNAWARE)])
+@pytest.mark.parametrize("threads", [1, CORES])
 def test_results_stay_fresh_when_lanes_that_share_a_machine_are_overloaded(threads):
     run = SharedMachine("lanes", lambda t: 1 / 3 if t < 8 else 2, 8, block_frames=64, threads=threads)
     assert (run.ages_s() < 1).mean() >= 0.99

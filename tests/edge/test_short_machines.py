@@ -3,8 +3,10 @@
 import asyncio
 import math
 
+import numpy as np
 import pytest
 
+from beamloop.edge.node import BEAT_S
 from tests.edge.hutch import Hutch
 from tests.edge.overload import Overload
 from tests.edge.test_faults_in_a_surge import STRIKES_S, struck
@@ -45,14 +47,25 @@ class CrowdedNodes(SharedMachine):
 
         super()._prepare(node)
         self._slow_intake(node.second_address, self._counted(save))
+        self.world.hosts[node.name].processor_times_s = self._times_reader()
+
+    def _times_reader(self):
+        """A thread waits for a core while more threads are busy than there are cores."""
+        times_s = np.zeros(2)
+
+        def read():
+            running = min(CORES / max(self._busy, 1), 1)
+            times_s[:] += BEAT_S * np.array([running, 1 - running])
+            return tuple(times_s)
+
+        return read
 
 
-@pytest.mark.parametrize("load", [1, short(3, "Making records that are never saved takes the nodes' cores.")])
+@pytest.mark.parametrize("load", [1, 3, 10])
 def test_a_machine_saves_no_less_under_more_load(load):
     assert CrowdedNodes(3.3 / load).saved_share(2, 5) * load > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nodes go on sharing a partner.")
 def test_every_link_carries_second_copies_soon_after_a_restart(monkeypatch):
     hutch = struck(monkeypatch, away_s=1, restart=True)
     assert hutch.hits_saved_per_s(STRIKES_S + 4, 9) > 0.8 * 1500 / 7

@@ -6,12 +6,12 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from beamloop.edge.packing import Packed
+from beamloop.edge.protocol import Credit
 from beamloop.edge.sending import outbox
 from beamloop.edge.sending.block import Block
 from beamloop.net.real import RealHost
 from tests.edge.overload import Overload
-from tests.edge.test_reducing_lanes import Detector, spotted
+from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
 from tests.storage.site import info_for
 
 
@@ -117,42 +117,45 @@ def test_a_host_knows_that_loopback_is_local():
     assert asyncio.run(RealHost("lane").is_local("127.0.0.1:1"))
 
 
-def behind_on_the_same_machine(record_bytes):
-    """A lane that has reduced blocks of 16 small frames into records of this size, and has one more waiting."""
+@pytest.mark.parametrize(("cores", "goes"), [(1.9, False), (2.0, True)])
+def test_large_blocks_of_small_frames_go_raw_to_the_same_machine_only_if_a_core_is_idle(cores, goes):
     box, channel = outbox.Outbox(5.0, 1), outbox.Channel(0, credit_bytes=1, troubled=False, same_machine=True)
     box.channels.append(channel)
-    box.reducing = True
-    box.frame_bytes = 1 << 17
-    for ticket in range(30):
-        box.add(Block(ticket, 1, info_for(16 * ticket, 16), None, 0, 0.0))
-        box.reduced(box.take_to_reduce(0.0), Packed(None, [memoryview(bytes(16 * record_bytes))]), 0.0)
-        box.held.remove(ticket)
-    box.add(Block(30, 1, info_for(480, 16), None, 0, 0.0))
-    return box, channel
+    box.reducing, box.threads, box.frame_bytes = True, 1, 1 << 17
+    box.hear(channel, Credit(cores=cores), 0.0)
+    box.held.add(Block(0, 1, info_for(0, 16), None, 0, 0.0))
+    assert bool(box.assign([channel], 0.2)) == goes
 
 
-def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk():
-    box, channel = behind_on_the_same_machine(record_bytes=600)
-    assert not box.assign([channel], 1.9)
-    assert box.assign([channel], 2.1)
-
-
-def test_a_lane_with_too_few_threads_loses_no_large_block_beside_an_idle_node(monkeypatch):
+def test_a_lane_with_too_few_threads_loses_no_large_block_beside_an_idle_node():
     class WithLargeBlocks(Overload):
         def _at_first_frame(self):
             outbox.SMALL_BLOCK_BYTES = 1000  # Between a frame and a block. `Overload` puts it back.
 
-    monkeypatch.setattr(outbox, "MANY_HITS_SHARE", 10)  # Rows alone would fill 2% of these tiny frames.
     run = WithLargeBlocks("lanes", lambda t: 0.6, 5, window_s=2.0)
     assert not run.lost.any()
     assert run.stored().all()
 
 
-@pytest.mark.parametrize(
-    ("record_bytes", "goes"), [(600, False), (8000, True)], ids=["few hits", "many hits"]
-)
-def test_a_lane_that_is_short_of_cpu_hands_such_blocks_over_only_if_they_have_many_hits(record_bytes, goes):
-    for now in (0.2, 2.1):
-        box, channel = behind_on_the_same_machine(record_bytes)
-        box.ticked(0.05)
-        assert bool(box.assign([channel], now)) == goes
+def test_a_lane_that_is_cut_off_reduces_the_blocks_that_it_had_sent_raw(it):
+    async def story():
+        await it.start(threads=1)
+        compute, woken = it.host.compute, asyncio.Event()
+
+        async def after_a_stall(*arguments):
+            await woken.wait()
+            return await compute(*arguments)
+
+        it.host.compute = after_a_stall
+        it.hutch.world.partition(["lane"], EDGES)
+        for _ in range(6):
+            it.offer(spotted())
+        await asyncio.sleep(0.3)
+        assert any(channel.raw for channel in it.lane._outbox.channels)
+        woken.set()
+        await asyncio.sleep(7)
+        it.hutch.world.heal()
+        await it.lane.flush()
+
+    it.hutch.run(story)
+    assert (it.lost, sorted(it.saved)) == ({}, list(range(6)))

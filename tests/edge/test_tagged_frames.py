@@ -6,7 +6,8 @@ import pytest
 
 from beamloop.config.tags import TagsConfig
 from beamloop.edge.sending.block import Block
-from beamloop.edge.sending.send_order import PERIOD_S, SendOrder, period_for
+from beamloop.edge.sending.periods import Periods
+from beamloop.edge.sending.send_order import SendOrder
 from beamloop.errors import InputError
 from beamloop.model.records import NO_TAG, ROW, RowFlag, sent_tags
 from beamloop.model.tags import Tagging
@@ -66,9 +67,10 @@ def test_a_wrong_table_of_tags_says_what_is_wrong(table, words):
         msgspec.convert(table, TagsConfig)
 
 
-def least_share_kept(pattern_frames, period_s):
-    """At 10 kHz and ten times the capacity, of any block's place in the pattern."""
-    backlog, kept = SendOrder(1e9, 10_000, period_s), np.zeros(pattern_frames // 3)
+def least_share_kept(pattern_frames, declared_frames):
+    """At 10 kHz and ten times the capacity, of any place in the pattern."""
+    backlog, kept = SendOrder(1e9, 10_000), np.zeros(pattern_frames // 3)
+    backlog.set_pace(10_000, declared_frames)
     for block in range(40_000):
         backlog.add(Block(block, 1, info_for(3 * block, 3), None, 0, block * 3e-4))
         if block % 10 == 0:
@@ -77,13 +79,19 @@ def least_share_kept(pattern_frames, period_s):
 
 
 def test_an_overload_starves_no_part_of_a_pattern_that_would_keep_in_step_with_the_usual_period():
-    assert least_share_kept(603, PERIOD_S) == 0
-    assert least_share_kept(603, period_for(10_000, 603)) > 0.7
-    assert {period_for(rate_hz, frames) for rate_hz in (120, 1000, 10_000) for frames in (0, 2, 3)} == {
-        PERIOD_S
-    }
+    assert least_share_kept(603, 603) > 0.7
 
 
-@pytest.mark.xfail(strict=True, reason="The kept stretches keep in step with a pattern that no lane knows.")
+@pytest.mark.xfail(
+    strict=True, reason="The kept stretches keep in step with an unknown pattern for half a minute."
+)
 def test_an_overload_starves_no_part_of_a_senders_pattern():
-    assert least_share_kept(603, period_for(10_000, 0)) > 0.3
+    assert least_share_kept(603, 0) > 0.3
+
+
+@pytest.mark.parametrize("pattern_frames", [3618, 3381, 1809, 3504])
+def test_no_pattern_as_long_as_a_period_stays_in_step_with_the_openings(pattern_frames):
+    frames, periods = np.arange(0, 2_500_000, 3), Periods(10_000)
+    kept = np.array([periods.place_of(frame)[1] < 0 for frame in frames.tolist()])
+    counts = np.bincount(frames[kept] % pattern_frames // 3, minlength=pattern_frames // 3)
+    assert counts.min() > 0.25 * counts.mean()

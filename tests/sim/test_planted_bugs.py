@@ -56,7 +56,7 @@ def acknowledge_on_rows_alone(patch):
 
         def acknowledged(ticket):
             discard(ticket)
-            if block := self._held.remove(ticket):
+            if block := self._outbox.settle(ticket, self._host.now()):
                 self._on_saved(block.run, block.reported_info)
 
         self._rows.discard = acknowledged

@@ -9,6 +9,7 @@ from beamloop.edge.packing import unpack, unpack_records, unpack_tags
 from beamloop.edge.protocol import (
     REDUCER_FAILED,
     DamagedOnTheWay,
+    Departure,
     FrameBlock,
     LaneState,
     RecordBlock,
@@ -39,6 +40,7 @@ class ReducedBlock(Message, frozen=True):
     changed: bool = False  # It failed its checksum.
     may_return: bool = False
     may_keep: bool = False
+    departure: Departure | None = None
     generation: int | None = (
         None  # Of the settings that this node knew when it reduced them. None: the lane did that.
     )
@@ -83,6 +85,7 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
             records,
             overloaded=block.overloaded,
             generation=generation,
+            departure=block.departure,
             may_return=isinstance(block, FrameBlock) and block.may_return,
             may_keep=isinstance(block, FrameBlock) and block.may_keep,
         )

@@ -24,11 +24,10 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.edge.loans import Loan
+from beamloop.edge.loans import FrameRing, Loan
 from beamloop.edge.packing import Packed, Pixels, pack, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
-    MAX_BLOCK_BYTES,
     MAX_FRAMES_A_BLOCK,
     ROWS_AHEAD_AFTER_S,
     BlockAnswers,
@@ -36,25 +35,18 @@ from beamloop.edge.protocol import (
     LaneState,
     RecordBlock,
 )
-from beamloop.edge.reduce_block import HUNG_AFTER_S, keeping, quick_fingerprint, ring_height_of
+from beamloop.edge.reduce_block import HUNG_AFTER_S, quick_fingerprint, ring_height_of
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.dialling import Dialling
 from beamloop.edge.sending.lane_reducer import Build, LaneReducer
 from beamloop.edge.sending.losses import Losses
 from beamloop.edge.sending.near_miss_policy import NearMissPolicy
-from beamloop.edge.sending.outbox import Outbox
-from beamloop.edge.sending.ownership import Ownership
+from beamloop.edge.sending.outbox import Assignment, Outbox
 from beamloop.edge.sending.ranking import ranked
-from beamloop.edge.sending.reducing import (
-    CallSharing,
-    Overwritten,
-    Reduced,
-    read_with_fingerprint,
-    reduce_blocks,
-)
+from beamloop.edge.sending.reducing import Overwritten, Reduced, read_with_fingerprint
+from beamloop.edge.sending.reducing_threads import Outcome, ReducingThreads
 from beamloop.edge.sending.rows_ahead import RowsAhead
-from beamloop.edge.sending.send_order import period_for
 from beamloop.edge.settings import setup_transfer
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
@@ -105,10 +97,9 @@ class Lane:
         build: Build = setup_transfer.build,
     ) -> None:
         """Lane `number` prefers the edge node at that place. It keeps pixels for `window_s`, and pixels and
-        records up to `max_bytes`. It reduces on `threads`, by default as many as that node has, and never more than
-        it has cores; with 0 it sends raw frames.
-        `on_reduced` is told when a block's pixels are needed no more, since its record is held. Without
-        it, a lane whose memory is full may free a record, and call the block's function again within `window_s`.
+        records up to `max_bytes`. It reduces on `threads`: by default as many as the cluster file gives that node, or
+        else one for each core. It never has more than it has cores. With 0 it sends raw frames.
+        `on_reduced` is told when a block's pixels are needed no more, since its record is held.
         Rows go ahead of their pixels once a record has been unsaved for `rows_after_s`.
         `build` stands in for what makes the real reducer.
         """
@@ -122,26 +113,25 @@ class Lane:
         self._number = number % (1 << 16)
         self._on_saved, self._on_lost, self._on_reduced = on_saved, on_lost, on_reduced
         self._outbox = Outbox(window_s, max_bytes)
-        self._held, self._pace = self._outbox.held, (0.0, 0)
-        self._held.on_pixels_released = self._tell_reduced
+        self._held, self._outbox.on_pixels_released = self._outbox.held, self._tell_reduced
         self._rows = RowsAhead(host, self._outbox, self._nodes, self._number, rows_after_s)
         self._losses = Losses(self._number, self._outbox, self._nodes)
-        self._near_misses = NearMissPolicy(self._held, max_bytes)
-        self._threads = min(home.threads if threads is None else threads, host.cores)
-        self._sharing = CallSharing(self._threads, window_s)
+        self._near_misses = NearMissPolicy(self._held)
+        self._outbox.threads = min((home.threads or host.cores) if threads is None else threads, host.cores)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._outbox.in_doubt_from = self._reducer.in_doubt_from
         self._turn_told = 0, 0.0  # The latest generation, and its `turn_told_within_s`.
-        self._ownership = Ownership()
-        self._offered = asyncio.Event()
+        self._threads = ReducingThreads(
+            host, self._outbox, self._reducer, self._near_misses, self._note_reduced
+        )
         self._connections: dict[Channel, Connection] = {}
         self._alarms: tuple[str, ...] = ()
         self._alarms_read_at = self._told_behind_at = -math.inf
-        self._dialling = Dialling([node.threads for node in self._nodes])
+        self._dialling = Dialling([node.threads or self._host.cores for node in self._nodes])
         self._conversations: list[list[asyncio.Task[NoReturn]]] = [[] for _ in self._nodes]
         self._used: set[int] = set()  # The nodes that were given a block since the last tick.
         self._tickets = itertools.count()
-        self._idle: dict[Channel, asyncio.Future[Block]] = {}
+        self._idle: dict[Channel, asyncio.Future[Assignment]] = {}
         self._settled = asyncio.Event()
         self._closed = False
         self._stack = AsyncExitStack()
@@ -172,6 +162,10 @@ class Lane:
     def saves_only_rows(self) -> bool:
         """Whether the edge nodes take rows, and none takes pixels, as when their disks are full."""
         return self._outbox.takes_only_rows
+
+    def ring(self, n_slots: int, shape: tuple[int, int], dtype: npt.DTypeLike) -> FrameRing:
+        """Buffers for this lane's frames. When it is full and frames are being done, the least useful gives way."""
+        return FrameRing(n_slots, shape, dtype, self._make_room)
 
     def offer(
         self,
@@ -207,12 +201,9 @@ class Lane:
             self._lose(block, _CLOSED)
             return
         # Frames that are counted at the knob's energy wait until a turn before their capture would have been told.
-        wait_s = self._turn_told[1]
-        self._outbox.add(
-            block, wait_s if wait_s and np.isnan(possible_energies(info["photon_ev"])).any() else 0.0
-        )
+        deferred = bool(self._turn_told[1] and np.isnan(possible_energies(info["photon_ev"])).any())
+        self._held.add(block, deferred=deferred)
         self._age_out()
-        self._offered.set()
         self._hand_out()
 
     def _new_block(
@@ -239,8 +230,9 @@ class Lane:
 
     def release(self) -> bool:
         """Free the memory of a block that a node has synced once. Returns False if there is none."""
+        self._near_misses.note_sender_short(self._host.now())
         self._admit(at_once=True)
-        return self._held.release_a_kept()
+        return self._outbox.release_a_kept(self._host.now())
 
     def shed(self) -> bool:
         """Give up the waiting block that is of least use, for a source that bounds its own memory.
@@ -248,9 +240,9 @@ class Lane:
         Returns False, and drops nothing, if no block waits, or if the edge nodes have saved none in the last second
         and take no rows alone either.
         """
-        if block := self._outbox.shed(self._host.now()):
-            self._losses.note(block, self._host.now())
-            self._lose(block, SHED)
+        block = self._held.least_useful() if self._outbox.may_shed(self._host.now()) else None
+        if block:
+            self._shed(block)
         return block is not None
 
     async def ready(self) -> None:
@@ -281,14 +273,11 @@ class Lane:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._reducer.run())
                 tasks.create_task(self._rows.run())
-                for _ in range(self._threads):
-                    tasks.create_task(self._reduce_forever())
+                tasks.create_task(self._threads.run())
                 while True:
                     self._rank_again()
                     self._dial(tasks)
-                    due = self._host.now() + TICK_S
                     await asyncio.sleep(TICK_S)
-                    self._outbox.ticked(self._host.now() - due)
                     self._read_alarms()
                     self._tell_if_behind()
                     for block in self._outbox.remove_deadly(self._host.now()):
@@ -311,83 +300,46 @@ class Lane:
 
     def _close(self) -> None:
         self._closed = True
-        for block in self._outbox.close():
-            self._lose(block, _CLOSED)
+        for block in list(self._held.blocks.values()):
+            if self._outbox.settle(block.ticket, self._host.now()):
+                self._lose(block, _CLOSED)
 
-    async def _reduce_forever(self) -> NoReturn:
-        while True:
-            while not (blocks := self._take_to_reduce()):
-                self._offered.clear()
-                await self._offered.wait()
-            began_at = self._host.now()
-            try:
-                async with asyncio.timeout(self._sharing.patience_s if len(blocks) > 1 else None):
-                    for reducer, alike in (groups := self._reducer.reducers_for(blocks)):
-                        await self._reduce(reducer, alike)
-            except TimeoutError:  # One slow block must not cost the others their window.
-                self._sharing.stop_until(self._host.now() + self._held.window_s)
-                for _, unfinished in groups:
-                    self._held.put_back(unfinished)
-                    unfinished.clear()  # So that the thread reads no more of them.
-                self._offered.set()
-            else:
-                self._sharing.note_call(len(blocks), self._host.now() - began_at)
+    def _make_room(self, at_once: bool) -> None:
+        """In a ring whose slots hold this lane's raw blocks."""
+        self._near_misses.note_sender_short(now := self._host.now())
+        self._admit(at_once=True)
+        if (
+            at_once
+            and not self._outbox.release_kept_pixels(now)
+            and self._held.raw
+            and self._held.raw.moving(now)
+        ):
+            self._shed(self._held.raw.deepest)
 
-    async def _reduce(self, reducer: Any, blocks: list[Block]) -> None:
-        """Reduce them in one call, and then empty the list. Without a reducer they go raw."""
-        outcomes: Sequence[Reduced | Exception | None] = [None] * len(blocks)
-        try:
-            if reducer:
-                policy, now = self._near_misses, self._host.now()
-                reducer = keeping(reducer, in_doubt=policy.in_doubt(now), has_room=policy.has_room(now))
-                async with asyncio.timeout(HUNG_AFTER_S):
-                    outcomes = await self._host.compute(reduce_blocks, reducer, blocks)
-        except TimeoutError:
-            self._reducer.note_hang(blocks[0])
-        except Exception as error:  # No thread could be started, for example.
-            outcomes = [error] * len(blocks)
-        for block, outcome in zip(blocks, outcomes, strict=True):
-            self._note_reduced(block, outcome)
-        blocks.clear()
-        self._hand_out()
+    def _shed(self, block: Block) -> None:
+        self._near_misses.note_sender_short(now := self._host.now())
+        self._outbox.shed(block, now)
+        self._losses.note(block, now)
+        self._lose(block, SHED)
 
-    def _take_to_reduce(self) -> list[Block]:
-        """One thread's share of the blocks that wait, up to about the size of the largest block."""
-        now, waiting = self._host.now(), self._held.raw
-        if self._reducer.reducer is None or not (first := self._outbox.take_to_reduce(now)):
-            return []
-        blocks, most = [first], min(self._sharing.most_blocks(now), 1 + len(waiting) // self._threads)
-        room_frames = MAX_BLOCK_BYTES // (self._outbox.frame_bytes or MAX_BLOCK_BYTES)
-        while len(blocks) < most and (room_frames := room_frames - len(blocks[-1].info)) >= len(first.info):
-            blocks.append(waiting.take(now))
-        return sorted(blocks, key=lambda it: it.ticket)
-
-    def _note_reduced(self, block: Block, outcome: Reduced | Exception | None) -> None:
-        if isinstance(outcome, Overwritten):
-            self._give_up(block, _OVERWRITTEN)
-            return
+    def _note_reduced(self, done: list[tuple[Block, Outcome]]) -> None:
         self._age_out()  # Pixels are to be trusted only within the window.
-        if not isinstance(outcome, Reduced):
-            log.debug("sending a block raw, after %r", outcome)
-            self._outbox.reduced(block, None, self._host.now())
-            return
-        record, raw_bytes, block.fingerprint, buffer_reused = outcome
-        if buffer_reused:
-            self._sharing.stop_until(math.inf)
-        self._outbox.frame_bytes = raw_bytes // len(block.info)
-        pixels, first_time = block.content, not block.record_bytes
-        self._outbox.reduced(block, record, self._host.now())
-        if block.content is record and first_time:
-            self._rows.add(block, record)
-            if self._on_reduced or block.loan:
+        for block, outcome in done:
+            if isinstance(outcome, Overwritten):
+                self._give_up(block, _OVERWRITTEN)
+            elif not isinstance(outcome, Reduced):
+                log.debug("sending a block raw, after %r", outcome)
+                self._outbox.reduced(block, None, self._host.now())
+            elif self._outbox.reduced(block, outcome.record, self._host.now()):
+                self._outbox.frame_bytes = outcome.raw_bytes // len(block.info)
+                self._rows.add(block, outcome.record)
                 self._tell_reduced(block)
-            elif callable(pixels) and not self._held.roomy and self._ownership.owns_little(pixels):
-                self._held.readers[block.ticket] = pixels
+        self._hand_out()
 
     def _follow(self) -> None:
         """Act on the edge nodes' news, and tell them so once nothing is left to load."""
         self._outbox.reducing = self._reducer.reducer is not None
-        self._offered.set()
+        self._threads.start_work()
         waiting = self._reducer.reducer and self._reducer.loading
         nearest = min(self._connections, key=lambda channel: channel.node, default=None)
         for channel, connection in self._connections.items():
@@ -398,7 +350,7 @@ class Lane:
                 generation=self._reducer.generation,
                 ring=ring_height_of(self._reducer.reducer),
             )
-            if not self._threads:
+            if not self._outbox.threads:
                 state = (
                     LaneState(_NEVER_WAITED_FOR, state.alarms)
                     if state.alarms or channel.state.followed
@@ -415,13 +367,13 @@ class Lane:
             self._follow()
 
     def _tell_if_behind(self) -> None:
-        """The nodes on this machine then put off what can wait."""
+        """The nodes on this machine then put off what can wait, and share its cores among the lanes."""
         now = self._host.now()
         if self._outbox.reducer_behind(now) and now >= self._told_behind_at + BEHIND_TOLD_EVERY_S:
             self._told_behind_at = now
             for channel, connection in self._connections.items():
-                if channel.same_machine:
-                    connection.send(replace(channel.state, behind=True))
+                if channel.same_machine and not channel.number:
+                    connection.send(replace(channel.state, behind=True, cores=self._host.core_numbers()))
 
     def _rank_again(self) -> None:
         """After a node was added or retired. What is under way to a node that changes its place is sent again."""
@@ -431,11 +383,10 @@ class Lane:
         self._nodes[:] = self._rank(self._ranked_by)  # The reducer has the same list.
         for place, running in enumerate(self._conversations):
             if before[place] != self._nodes[place]:
-                self._outbox.routes.pop(place, None)
                 while running:
                     running.pop().cancel()
         self._conversations += [[] for _ in self._nodes[len(before) :]]
-        self._dialling = Dialling([node.threads for node in self._nodes])
+        self._dialling = Dialling([node.threads or self._host.cores for node in self._nodes])
 
     def _dial(self, tasks: asyncio.TaskGroup) -> None:
         now, in_use = self._host.now(), self._outbox.nodes_in_use() | self._used
@@ -487,19 +438,25 @@ class Lane:
             await connection.drain()
             self._idle[channel] = waiting = asyncio.get_running_loop().create_future()
             self._hand_out()
-            block = await waiting
+            _, block, departure = await waiting
             if packed := await self._packed(channel, block):
                 channel.sent_bytes += packed.size_bytes
                 overloaded = self._outbox.overloaded(self._host.now())
-                message = replace(packed.message, overloaded=overloaded, lane=self._number, tags=block.tags)
+                message = replace(
+                    packed.message,
+                    overloaded=overloaded,
+                    lane=self._number,
+                    tags=block.tags,
+                    departure=departure,
+                )
                 connection.send(message, *packed.payload)
 
     async def _packed(self, channel: Channel, block: Block) -> Packed | None:
         """None if it must not be sent. Raw pixels are read first, and only then known to have been read in time."""
         if isinstance(content := block.content, Packed):
             return content
-        if content is None:  # Another node has kept it meanwhile.
-            self._outbox.forget(channel, block.ticket)
+        if content is None:  # It was settled meanwhile, or another node has kept it.
+            self._outbox.withdraw(channel, block.ticket, self._host.now())
             return None
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
@@ -535,38 +492,33 @@ class Lane:
             self._give_up(block, _OVERWRITTEN)
         self._age_out()
         if block.ticket not in self._held.unreduced:
-            self._outbox.forget(channel, block.ticket)
+            self._outbox.withdraw(channel, block.ticket, self._host.now())
             return None
         self._outbox.frame_bytes = packed.size_bytes // len(block.info)
         return packed
 
     def _hand_out(self) -> None:
         idle = (it for it, waiting in self._idle.items() if not (waiting.done() or it.surplus))
-        for channel, block in self._outbox.assign(idle, self._host.now()):
-            self._idle.pop(channel).set_result(block)
-            self._used.add(channel.node)
-        if self._held.has_evicted:
-            self._offered.set()
+        for assignment in self._outbox.assign(idle, self._host.now()):
+            self._idle.pop(assignment.channel).set_result(assignment)
+            self._used.add(assignment.channel.node)
+        self._threads.start_work()
 
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
-        channel.crowded, channel.takes_rows, channel.heard_at = answers.crowded, answers.takes_rows, now
-        channel.behind, channel.keeps = answers.behind, answers.keeps
+        channel.takes_rows, channel.keeps = answers.takes_rows, answers.keeps
+        channel.clock_offset_s = answers.clock_s - now
+        self._outbox.hear(channel, answers.credit, now)
         self._members.learn(answers.members)
         self._near_misses.hear(channel.node, answers, now)
-        if answers.rate_hz and (pace := (answers.rate_hz, answers.pattern_frames)) != self._pace:
-            self._pace, period_s = pace, period_for(*pace)
-            for order in self._held.raw, self._held.records:
-                order.set_pace(answers.rate_hz, period_s)
-        self._outbox.hear(
-            channel.node, answers.sync_s, now, saturated=answers.saturated, crossing=answers.crossing
-        )
+        if answers.rate_hz:
+            self._held.raw.set_pace(answers.rate_hz, answers.pattern_frames)
         self._losses.trouble = answers.trouble or ("" if answers.saved else self._losses.trouble)
         self._reducer.told_ring = answers.ring or self._reducer.told_ring
         self._reducer.generations.hear(answers.news, now - answers.generation_age_s)
         self._turn_told = max(self._turn_told, (answers.news.generation, answers.news.turn_told_within_s))
-        if self._threads and answers.news.serial != channel.news_serial:
+        if self._outbox.threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial
             self._reducer.hear(channel.node, answers.news)
             self._follow()
@@ -602,13 +554,11 @@ class Lane:
 
     def _reject(self, channel: Channel, ticket: int, reason: str) -> None:
         if block := self._outbox.rejected(channel, ticket, self._host.now()):
-            if not callable(block.content):  # Rows from an earlier reading of the pixels are sound.
-                self._rows.discard(ticket)
+            self._rows.discard(ticket)
             self._lose(block, reason)
 
     def _admit(self, *, at_once: bool = False) -> None:
-        if self._held.admit(self._host.now(), at_once=at_once):
-            self._offered.set()
+        if self._held.end_deferrals(0.0 if at_once else self._turn_told[1], self._host.now()):
             self._hand_out()
 
     def _age_out(self) -> None:
@@ -617,7 +567,7 @@ class Lane:
             self._lose(block, self._losses.note(block, self._host.now()))
 
     def _give_up(self, block: Block, reason: str) -> None:
-        if block.ticket in self._held.unreduced and self._held.remove(block.ticket):
+        if block.ticket in self._held.unreduced and self._outbox.settle(block.ticket, self._host.now()):
             self._lose(block, reason)
 
     def _lose(self, block: Block, reason: str) -> None:

@@ -46,12 +46,20 @@ class Loan:
 class FrameRing:
     """Buffers for `n_slots` frames. A slot that is lent is never handed out again before the lane has returned it.
 
-    Use it from the lane's event loop only. Any thread may fill the slots of a loan before that is offered.
+    `Lane.ring` makes one. Use it from the lane's event loop only. Any thread may fill the slots of a loan before that
+    is offered. `make_room` is called when the ring is nearly full, and with True to have a loan returned at once.
     """
 
-    def __init__(self, n_slots: int, shape: tuple[int, int], dtype: npt.DTypeLike) -> None:
+    def __init__(
+        self,
+        n_slots: int,
+        shape: tuple[int, int],
+        dtype: npt.DTypeLike,
+        make_room: Callable[[bool], object] = lambda at_once: None,
+    ) -> None:
         if n_slots < 1 or len(shape) != 2 or min(shape) < 1:
             raise InputError("A ring needs at least one slot, and the shape of a frame as (rows, columns).")
+        self._make_room = make_room
         self._slots: npt.NDArray[Any] = np.zeros((n_slots, *shape), dtype)
         self._free = list(reversed(range(n_slots)))  # The last is used first, since it may still be in cache.
 
@@ -63,7 +71,11 @@ class FrameRing:
         """A loan whose `pixels` are a list of frames to fill. None if the ring is full: drop the new block."""
         if not 1 <= n_frames <= len(self._slots):
             raise InputError(f"This ring can lend 1 to {len(self._slots)} frames at a time, not {n_frames}.")
-        if n_frames > len(self._free):
-            return None
+        if 4 * len(self._free) < len(self._slots):
+            self._make_room(False)
+        while (free_before := len(self._free)) < n_frames:
+            self._make_room(True)
+            if len(self._free) == free_before:
+                return None
         places = [self._free.pop() for _ in range(n_frames)]
         return Loan([self._slots[place] for place in places], partial(self._free.extend, places))

@@ -30,17 +30,19 @@ from beamloop.control.earlier.spares import archived_twice
 from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
+from beamloop.edge.credit import MOST_BYTES, Account, Credits
 from beamloop.edge.intake import ReducedBlock, reduce_packet
 from beamloop.edge.packing import pack_records
 from beamloop.edge.protocol import (
-    BEHIND_TOLD_EVERY_S,
     HEARTBEAT_S,
     ROWS_AHEAD_AFTER_S,
     AskSetup,
     AskSetupFile,
     BlockAnswers,
     CloseToLanes,
+    Departure,
     LaneState,
+    Shortage,
 )
 from beamloop.edge.reduce_block import Reduces
 from beamloop.edge.settings.detector_files import DetectorFiles, Load
@@ -57,6 +59,7 @@ from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.net.large_packets import LargePacketWatch
 from beamloop.storage.batch import cut_by_size
+from beamloop.storage.capacity import Capacity, Limit
 from beamloop.storage.commit_times import QUICK_S
 from beamloop.storage.second_copies import SecondCopies
 from beamloop.storage.service import Storage
@@ -64,7 +67,6 @@ from beamloop.storage.service import Storage
 log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
-WINDOW_BYTES = 1 << 30  # Payload bytes that one connection may have unanswered.
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
@@ -74,12 +76,13 @@ BEAT_S = HEARTBEAT_S / 5
 NARROW_ALARM_AFTER_S = 3.0
 DISKS_SHORT_LASTS_S = 2.0  # A moment without a late save must not let a lane's whole window of raw blocks in.
 NEAR_MISSES_UP_TO = 0.5  # Of the room for pixels. Beyond it, what is not yet archived may grow only by hits.
-SHORT_AFTER_BEATS = 5  # One late copy takes two.
+RETURNED_WITHIN_S = 0.7  # Rows share slow disks with pixels, and fewer raw blocks would not speed them.
 
 
 @dataclass(eq=False, slots=True)
 class _Sender:
     connection: Connection
+    account: Account = field(default_factory=Account)
     received_bytes: int = 0
     answered_bytes: int = 0
     members: MemberList = field(default_factory=MemberList)  # What it was last told.
@@ -103,7 +106,9 @@ class _Receipt(NamedTuple):
     sender: _Sender
     ticket: int
     frames: int
-    generation: int | None
+    generation: int | None  # None: it came as a record.
+    size_bytes: int
+    departure: Departure | None
 
 
 @dataclass(eq=False, slots=True)
@@ -123,25 +128,25 @@ class Edge:
         live.followers.tell = self._answer_all
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
         self._saving: dict[_Save, None] = {}  # Oldest first.
-        self._disks_short_until = 0.0
+        self._credits, self._disks_short_until = Credits(), 0.0
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
         self._arrived = asyncio.Event()
         self._unsaved_bytes = 0
         self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
         self._rejection = ("", -ALARM_S)
-        self._overloaded_until = self._crowded_until = self._sync_s = 0.0
+        self._overloaded_until = 0.0
         self._wide_at = host.now()  # When second copies last did not have to wait for the network.
-        self._crossing_beats = 0  # Since then.
         self.listening = False
         self.closing = asyncio.Event()
 
     @property
     def trouble(self) -> str:
+        limit = self.copies.capacity.limit
         if self._unsaved_bytes > MAX_UNSAVED_BYTES:
-            return f"The {'network is' if self._storage.writer.narrow else 'disks are'} slower than the frames arrive."
+            return f"The {'network is' if limit == Limit.NETWORK else 'disks are'} slower than the frames arrive."
         # On a full network, new records wait on this disk and leave the network to the repair anyway.
-        overloaded = self._host.now() < self._overloaded_until and not self.copies.deferring
+        overloaded = self._host.now() < self._overloaded_until and limit != Limit.NETWORK
         if overloaded and self._storage.repair.pressing:
             return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
@@ -151,10 +156,10 @@ class Edge:
         return takewhile(lambda it: it.began < before, self._saving)
 
     def _pixels_wait(self) -> bool:
-        now = self._host.now()
-        if any(self._late_saves()) and self._storage.writer.disks_behind:
+        now, limit = self._host.now(), self.copies.capacity.limit
+        if limit == Limit.DISK and any(self._late_saves()):
             self._disks_short_until = now + DISKS_SHORT_LASTS_S
-        return bool(self.trouble) or self.copies.deferring or now < self._disks_short_until
+        return bool(self.trouble) or limit == Limit.NETWORK or now < self._disks_short_until
 
     def _way_of(self, block: ReducedBlock, *, returning: bool) -> _Way:
         if block.generation is None:
@@ -164,12 +169,9 @@ class Edge:
             return _Way.RECORD
         return _Way.RETURNED if returning and block.may_return else _Way.RAW
 
-    @property
-    def _crossing(self) -> bool:
-        return self._host.now() < self._storage.writer.crossing_at + 2 * BEAT_S
-
     async def serve(self, connection: Connection) -> None:
         self._senders.append(sender := _Sender(connection))
+        self._credits.accounts.append(sender.account)
         self._answer(sender, ring=self._ring.latest)
         try:
             while True:
@@ -178,11 +180,11 @@ class Edge:
                     self._followers.hear(sender, packet.message)
                     self._ring.hear(sender, packet.message.ring)
                     if packet.message.behind:
-                        self._crowded_until = self._host.now() + 2 * BEHIND_TOLD_EVERY_S
+                        self._credits.note_behind(sender.account, packet.message.cores, self._host.now())
                         self._storage.log.precedence.note_shortage()
                     continue
                 block = expect(packet, ReducedBlock)
-                if sender.received_bytes >= sender.answered_bytes + WINDOW_BYTES:
+                if sender.received_bytes >= sender.answered_bytes + MOST_BYTES:
                     raise Corrupt("A lane sent beyond its credit.")
                 sender.received_bytes += block.raw_bytes
                 if block.overloaded:
@@ -200,6 +202,7 @@ class Edge:
                     self._arrived.set()
         finally:
             self._senders.remove(sender)
+            self._credits.accounts.remove(sender.account)
             self._followers.hear(sender, None)
             self._ring.hear(sender, None)
 
@@ -234,23 +237,21 @@ class Edge:
                         save.returnable = []
 
     async def beat_forever(self) -> NoReturn:
-        told, told_at = ("", False), 0.0
+        told, told_at = None, 0.0
         while True:
             await asyncio.sleep(BEAT_S)
-            before_s, self._sync_s = self._sync_s, self._storage.writer.sync_s
-            slower = self._sync_s > before_s + QUICK_S
-            if not self.copies.deferring:
-                self._wide_at, self._crossing_beats = self._host.now(), 0
-            elif self._crossing or (self.copies.waiting and not self._storage.writer.trouble):
-                self._crossing_beats += 1
-                if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
-                    self._storage.log.precedence.note_shortage()
-            self._live.room_for_near_misses = (
-                self._storage.log.space.pinned_share < NEAR_MISSES_UP_TO and not self._storage.writer.narrow
-            )
-            state = self.trouble, any(self._late_saves())
-            if slower or self._crossing or state != told or self._host.now() >= told_at + HEARTBEAT_S:
-                told, told_at = state, self._host.now()
+            now, before_s = self._host.now(), self._credits.terms.sync_s
+            self._credits.note_processor_times(*self._host.processor_times_s(), now)
+            self._credits.review(self.copies.capacity, now, late=any(self._late_saves()))
+            terms = self._credits.terms
+            if terms.shortage != Shortage.NETWORK:
+                self._wide_at = now
+            elif now > self._wide_at + HEARTBEAT_S:  # The archive's fetches share that network.
+                self._storage.log.precedence.note_shortage()
+            self._live.room_for_near_misses = self._storage.log.space.pinned_share < NEAR_MISSES_UP_TO
+            state = self.trouble, terms.shortage, terms.late, terms.crowded
+            if terms.sync_s > before_s + QUICK_S or state != told or now >= told_at + HEARTBEAT_S:
+                told, told_at = state, now
                 self._answer_all()
 
     def health(self, reducer_alarms: list[str]) -> Health:
@@ -258,7 +259,7 @@ class Edge:
         alarms = self._storage.alarms() + reducer_alarms
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
-        if self._storage.writer.narrow and self._host.now() > self._wide_at + NARROW_ALARM_AFTER_S:
+        if self.listening and self._host.now() > self._wide_at + NARROW_ALARM_AFTER_S:
             alarms.append(
                 "network: Second copies are slow to reach the partner, whose disk keeps up. The network between the "
                 "edge nodes is too narrow for these pixels, unless their machines are short of processor time."
@@ -274,12 +275,11 @@ class Edge:
 
     async def _save(self, batch: list[_Waiting], way: _Way) -> None:
         receipts, began = _receipts(batch), self._host.now()
-        credit = [(sender, block.raw_bytes) for sender, block in batch]
+        uncredited = receipts[:]
 
         def give_credit() -> None:
-            while credit:
-                sender, size_bytes = credit.pop()
-                sender.answered_bytes += size_bytes
+            self._give_credit(uncredited)
+            uncredited.clear()
 
         def kept() -> None:
             give_credit()
@@ -297,7 +297,6 @@ class Edge:
         await self.copies.save([it.records for _, it in batch], settle, kept if way == _Way.RECORD else None)
         del self._saving[save]
         save.returnable = []
-        self._storage.log.precedence.note_save(self._host.now() - began)
         self._unsaved_bytes -= sum(len(block.records.bulk) for _, block in batch)
 
     async def _store_rows(self, batch: list[_Waiting]) -> set[_Receipt]:
@@ -321,13 +320,23 @@ class Edge:
 
     async def _save_rows(self, batch: list[_Waiting], way: _Way) -> None:
         receipts, done = _receipts(batch), await self._store_rows(batch)
+        self._give_credit(receipts, RETURNED_WITHIN_S * (self._credits.terms.shortage != Shortage.NETWORK))
         for (sender, block), receipt in zip(batch, receipts, strict=True):
-            sender.answered_bytes += block.raw_bytes
             self._unsaved_bytes -= len(block.records.bulk)
             if way == _Way.RETURNED and receipt in done:
                 _hand_back(sender, block, under_way=False)
         self._answer_each("counted", [it for it in receipts if it in done and way == _Way.ROWS])
         self._answer_each("refused", [it for it in receipts if it not in done])
+
+    def _give_credit(self, receipts: list[_Receipt], allowed_s: float = 0.0) -> None:
+        now = self._host.now()
+        for receipt in receipts:
+            receipt.sender.answered_bytes += receipt.size_bytes
+            if departure := receipt.departure:
+                account, raw = receipt.sender.account, receipt.generation is not None
+                self._credits.note_answer(
+                    account, departure, receipt.size_bytes, now, raw=raw, allowed_s=allowed_s
+                )
 
     def _valid(self, receipts: list[_Receipt], began: float) -> set[_Receipt]:
         """Superseded settings may have taken a hit for a blank. The lane still has the pixels of a raw block."""
@@ -356,7 +365,7 @@ class Edge:
             self._answer(sender)
 
     def _answer(self, sender: _Sender, **tickets: Any) -> None:
-        credit_bytes = sender.answered_bytes + WINDOW_BYTES
+        credit_bytes = sender.answered_bytes + MOST_BYTES
         known = self._host.membership.members.known
         members, sender.members = (None if known == sender.members else known), known
         now = self._host.now()
@@ -371,11 +380,8 @@ class Edge:
                 agent_silent_s=self._live.agent_silent_s,
                 room_for_near_misses=self._live.room_for_near_misses,
                 rate_hz=self._rate_hz,
-                sync_s=self._sync_s,
-                saturated=self._storage.log.times.saturated_lately(now),
-                crossing=self._crossing,
-                behind=any(self._late_saves()),
-                crowded=now < self._crowded_until,
+                credit=self._credits.credit_for(sender.account, now),
+                clock_s=now,
                 members=members,
                 pattern_frames=self._pattern_frames,
                 **tickets,
@@ -389,7 +395,12 @@ def _hand_back(sender: _Sender, block: ReducedBlock, *, under_way: bool) -> None
 
 
 def _receipts(batch: list[_Waiting]) -> list[_Receipt]:
-    return [_Receipt(sender, it.ticket, len(it.records.rows), it.generation) for sender, it in batch]
+    return [
+        _Receipt(
+            sender, block.ticket, len(block.records.rows), block.generation, block.raw_bytes, block.departure
+        )
+        for sender, block in batch
+    ]
 
 
 def _gather(
@@ -428,9 +439,7 @@ async def run(
     live = LiveReducer(host, cluster, files)
     storage.settings_generation = lambda: live.in_force.reduction.generation
     # Second copies that fill the network show that it carries large packets.
-    paths = LargePacketWatch(
-        host, node, nodes, lambda: not (edge.copies.deferring and storage.writer.copied.per_s(host.now()))
-    )
+    paths = LargePacketWatch(host, node, nodes, lambda: not _fills_the_network(edge.copies.capacity))
     edge = Edge(host, storage, live, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms() + paths.alarms()))
     storage.router.call(CloseToLanes, edge.close_to_lanes)
@@ -440,7 +449,7 @@ async def run(
     setups = SetupServer(host, live.describing)
     storage.router.call(AskSetup, setups.answer_setup)
     storage.router.call(AskSetupFile, setups.answer_file)
-    digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
+    digest = partial(reduce_packet, live, threading.Semaphore(node.threads or host.cores))
     WatermarkReplica(host, storage.router)
     hand_over = HandOver(host, node, storage, spare=partial(archived_twice, host, cluster))
     hear_members(storage.router, host, storage.log, lambda: edge.listening, hand_over.progress)
@@ -459,6 +468,10 @@ async def run(
             tasks.create_task(edge.save_forever())
             await edge.closing.wait()
         edge.listening = False
+
+
+def _fills_the_network(capacity: Capacity) -> bool:
+    return capacity.limit == Limit.NETWORK and capacity.bytes_per_s > 0
 
 
 def _load_reducer(cluster: Cluster) -> Reduces:

@@ -1,6 +1,7 @@
 """What a lane and an edge node say to each other, on the node's second port. docs/how-to/sender.md describes it."""
 
 import math
+from enum import IntEnum
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -9,6 +10,7 @@ import numpy.typing as npt
 from beamloop.config.members import MemberList
 from beamloop.model.ring_height import RingHeight
 from beamloop.model.setups import Setup, Veto
+from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
 from beamloop.science.energies import KnobEnergies
 
@@ -39,6 +41,15 @@ class CompressedFrame(NamedTuple):
     saturation: float = math.inf  # Higher counts are overloads, and are masked.
 
 
+class Departure(msgspec.Struct, frozen=True, array_like=True):
+    """How a block left its lane. From this and the time of its answer, the node learns what the way carries."""
+
+    at_s: float  # By the node's `clock_s`, as the lane last heard it.
+    blocks_ahead: Count  # Those of its kind, raw or reduced, that the connection had not answered.
+    bytes_ahead: Annotated[int, msgspec.Meta(ge=0)]
+    spare: bool = False  # The lane prefers another node, which had no credit for it.
+
+
 class FrameBlock(Message, frozen=True, omit_defaults=True):
     """The payload is the pixels of each frame, little-endian and row by row, then each frame's `FRAME_INFO`."""
 
@@ -60,7 +71,8 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     # Whatever their numbers say, the frames may have been captured under any settings from this generation on.
     earliest_generation: Count | None = None
     may_keep: bool = False  # A node that reaches no other may sync its record alone, and answer `kept`.
-    hits_wait: bool = False  # The lane is behind, so near misses are counted but not kept.
+    hits_wait: bool = False  # The lane's hits are in danger, so near misses are counted but not kept.
+    departure: Departure | None = None
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
@@ -94,6 +106,7 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
         False  # The rows have their versions: a node has made them, or several reducers. `digest` is 0.
     )
     under_way: bool = False  # The node that hands it back has begun to save it, and will answer for it.
+    departure: Departure | None = None
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
@@ -132,6 +145,39 @@ class LaneState(Message, frozen=True):
     behind: bool = False  # Its reducer is, and it shares this node's machine.
     generation: Count = 0  # Of the settings that it follows.
     ring: RingHeight | None = None  # What its reducer has measured.
+    cores: tuple[Count, ...] = ()  # While `behind`: those that it may run on.
+
+
+class Shortage(IntEnum):
+    """What keeps a node from taking more."""
+
+    NONE = 0
+    PROCESSORS = 1
+    DISK = 2  # Its own or its partner's.
+    NETWORK = 3  # Between it and its partner.
+    ROOM = 4
+
+
+class Credit(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a node takes on one connection, and why no more. The defaults serve for a node that does not say."""
+
+    # A record, or a block of raw frames, may be started while fewer bytes than these of its kind are unanswered.
+    record_bytes: int = 32 << 20
+    raw_bytes: int = 32 << 20
+    cores: float = (
+        0.0  # The share of this machine for a lane that is behind with reducing. 0: there is no limit.
+    )
+    takes_spare: bool = True  # Also from a lane that prefers another node.
+    shortage: Shortage = Shortage.NONE
+    # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
+    sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    late: bool = False  # A save of whole records is late here.
+    crowded: bool = False  # A lane on this machine is behind with reducing, so old records should wait.
+
+    @property
+    def busy(self) -> bool:
+        """Whether the node gets on as fast as its disks or network allow, so that sending again would not help."""
+        return self.shortage in (Shortage.DISK, Shortage.NETWORK)
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
@@ -147,14 +193,8 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     news: SetupNews = SetupNews()
     # The detector's, by which lanes that are behind choose the same frames. 0: not told.
     rate_hz: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
-    sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    saturated: bool = False  # Its disk has lately been short of bandwidth.
-    crossing: bool = (
-        False  # Its second copies are late but on their way, so it would not help to send blocks again.
-    )
-    behind: bool = False  # A save of whole records is late here.
-    crowded: bool = False  # A lane on its machine is behind with reducing, so old records should wait.
+    credit: Credit = Credit()  # What keeps the node busy. `credit_bytes` only bounds its memory.
+    clock_s: float = 0.0
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
     pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.
     changed: tuple[int, ...] = ()  # Those of `refused` that failed their checksum.
@@ -167,7 +207,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     ring: RingHeight | None = None  # The latest that it knows of. Only on connecting.
     generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
     agent_silent_s: float = 0.0  # For so long the node has heard no agent. 0 too if the cluster has none.
-    room_for_near_misses: bool = True  # Its disk and network can take them without harm to hits.
+    room_for_near_misses: bool = True  # Its disk can take them without harm to hits.
 
 
 class CloseToLanes(Message, frozen=True):
@@ -178,6 +218,8 @@ class CloseToLanes(Message, frozen=True):
 
 class AskSetup(Message, frozen=True):
     """This request and the next go to the node's first port."""
+
+    least_rank = Trust.LANE
 
     digest: int
 
@@ -191,6 +233,8 @@ class SetupDescribed(Message, frozen=True):
 
 class AskSetupFile(Message, frozen=True):
     """The payload of the answer is the piece of the file that begins at `start`."""
+
+    least_rank = Trust.LANE
 
     digest: int
     name: str

@@ -4,8 +4,8 @@ import math
 from collections.abc import Sequence
 
 from beamloop.config.cluster import Node
+from beamloop.edge.protocol import Shortage
 from beamloop.edge.sending.block import Block
-from beamloop.edge.sending.channel import HOME
 from beamloop.edge.sending.outbox import Outbox
 
 ALARM_S = 30.0
@@ -33,19 +33,22 @@ class Losses:
         return [alarm] * (now < self._lost_at + ALARM_S)
 
     def _bottleneck(self, block: Block, now: float) -> str:
-        outbox, raw = self._outbox, not block.record_bytes
+        outbox, raw = self._outbox, not block.was_reduced
         if raw and outbox.reducing and not block.irreducible:
-            return "They were not reduced in time. Give the lane more threads, or use more lanes."
-        place = min((it.node for it in outbox.channels if not it.troubled), default=HOME)
-        route, name = outbox.routes[place], self._nodes[place].name
-        if all(it.troubled for it in outbox.channels) or route.silent_s(now) > 1:
+            return "They were not reduced in time. Give the lane more cores or threads, or use more lanes."
+        takers = (channel for channel in outbox.channels if not channel.troubled)
+        best = min(takers, key=lambda channel: channel.node, default=None)
+        name = self._nodes[best.node].name if best else ""
+        if not best or outbox.silent_s(best, now) > 1:
             cause = self.trouble
-        elif route.saturated:
-            cause = f"The disk of {name} is too slow for them."
-        elif route.narrow(now):
+        elif best.credit.shortage == Shortage.DISK:
+            cause = f"The disk of {name} is too slow for them, or its partner's is."
+        elif best.credit.shortage == Shortage.NETWORK:
             cause = f"The network between {name} and its partner is too narrow for them."
+        elif best.credit.shortage == Shortage.PROCESSORS:
+            cause = f"The machine of {name} has too few processors for them."
         elif raw:
             cause = f"{name} has too few processors for raw frames, or the network to it is too narrow."
         else:
-            cause = f"The network to {name} is too narrow for them, or its partner's disk is too slow."
+            cause = f"The network to {name} is too narrow for them, or that node can save no more."
         return f"No edge node acknowledged them in time. {cause}".strip()

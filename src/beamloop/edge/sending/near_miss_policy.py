@@ -1,41 +1,52 @@
-"""Which near misses a lane keeps: more while its settings may be outdated, and none while it is overloaded. No I/O."""
+"""A lane keeps more near misses while its settings may be outdated, and none while hits are in danger. No I/O."""
 
 import math
 
 from beamloop.edge.protocol import IN_DOUBT_AFTER_S, BlockAnswers
 from beamloop.edge.sending.holdings import Holdings
-from beamloop.edge.sending.send_order import URGENT_SHARE, SendOrder
+from beamloop.edge.sending.send_order import LIVE_S, QUIET_S, Queue
 
-# A queue is late once its oldest block has waited so long. Longer waits would make results stale.
-RAW_WAIT_S, RECORD_WAIT_S = 0.4, 1.0
 MEMORY_SHARE = 0.25
-_ALLOWED_GROWTH = 1.25  # Blocks arrive unevenly, so even a queue that is draining grows now and then.
+PACE_MARGIN = 1.25  # A queue is taken to move so much slower than it has.
+LONGEST_WINDOW_S = 5.0  # For raw blocks. A sender that gives them longer bounds their memory itself.
+_PLACES_CHECKED = 8
 
 
-class Backlog:
-    """Tells an overload from the backlog of a burst or a stall, which the lane works off without dropping anything."""
+class Forecast:
+    """Tells whether a queue will lose blocks. The backlog of a burst or a stall is mostly worked off in time."""
 
-    def __init__(self, queue: SendOrder, late_after_s: float) -> None:
-        self._queue, self._late_after_s = queue, late_after_s
-        self._first_length = 0  # When the queue became late, or last stood still. 0 while it is not late.
+    def __init__(self, queue: Queue, window_s: float) -> None:
+        self._queue, self._window_s = queue, window_s
+        self._behind_since = math.inf  # Since when it has been late, and has been worked on.
+        self._in_danger = False
 
-    def is_overload(self, now: float) -> bool:
-        """Whether the queue is late and has gone on growing, or its oldest block has used up half of its time."""
+    def in_danger(self, now: float) -> bool:
+        """Once so, it stays so until the queue has caught up."""
         queue = self._queue
-        if not queue or now < queue.oldest.queued_at + self._late_after_s:
-            self._first_length = 0
-            return False
-        if not (self._first_length and queue.moving(now)):
-            self._first_length = len(queue)
-        has_grown = len(queue) > _ALLOWED_GROWTH * self._first_length + 1
-        return has_grown or now > queue.oldest.offered_at + URGENT_SHARE * queue.window_s
+        if not queue or now < queue.oldest.queued_at + LIVE_S:
+            self._behind_since, self._in_danger = math.inf, False
+        elif not queue.moving(now):
+            self._behind_since = math.inf
+        elif now > self._behind_since + min(QUIET_S, self._window_s / 4):
+            self._in_danger = self._in_danger or self._would_lose(now)
+        else:
+            self._behind_since = min(self._behind_since, now)
+        return self._in_danger
+
+    def _would_lose(self, now: float) -> bool:
+        """At its present pace, and oldest first."""
+        queue = self._queue
+        per_s = queue.taken.since_start_per_s(now) / PACE_MARGIN
+        places = range(len(queue) - 1, -1, -math.ceil(len(queue) / _PLACES_CHECKED))
+        return any(place > per_s * (queue[place].offered_at + self._window_s - now) for place in places)
 
 
 class NearMissPolicy:
-    def __init__(self, held: Holdings, max_bytes: int) -> None:
-        self._held, self._most_bytes = held, MEMORY_SHARE * max_bytes
-        self._raw, self._records = Backlog(held.raw, RAW_WAIT_S), Backlog(held.records, RECORD_WAIT_S)
-        self._agent_heard_at = -math.inf
+    def __init__(self, held: Holdings) -> None:
+        self._held = held
+        self._raw = Forecast(held.raw, min(held.window_s, LONGEST_WINDOW_S))
+        self._records = Forecast(held.records, held.records_kept_s)
+        self._agent_heard_at = self._sender_short_at = -math.inf
         # For each node, by its place in the lane's order: when it was last heard, and whether it has room.
         self._nodes: dict[int, tuple[float, bool]] = {}
 
@@ -43,17 +54,21 @@ class NearMissPolicy:
         self._agent_heard_at = max(self._agent_heard_at, now - answers.agent_silent_s)
         self._nodes[place] = now, answers.room_for_near_misses
 
+    def note_sender_short(self, now: float) -> None:
+        """The sender's own memory for frames is running out."""
+        self._sender_short_at = now
+
     def in_doubt(self, now: float) -> bool:
         """Whether no node has lately had word of an agent for this lane."""
         return now > self._agent_heard_at + IN_DOUBT_AFTER_S
 
     def has_room(self, now: float) -> bool:
-        """While no node is heard, records are expected to wait, so only their memory counts."""
-        reducing_lags, saving_lags = self._raw.is_overload(now), self._records.is_overload(now)
-        if reducing_lags or self._held.record_bytes > self._most_bytes or not self._held.roomy:
+        held = self._held
+        if any([self._raw.in_danger(now), self._records.in_danger(now)]):
+            return False
+        if now < self._sender_short_at + QUIET_S:
+            return False
+        if held.record_bytes > MEMORY_SHARE * held.max_bytes or not held.roomy:
             return False
         heard = [place for place, (at, _) in self._nodes.items() if now < at + IN_DOUBT_AFTER_S]
-        if not heard:
-            return True
-        _, node_has_room = self._nodes[min(heard)]
-        return node_has_room and not saving_lags
+        return not heard or self._nodes[min(heard)][1]

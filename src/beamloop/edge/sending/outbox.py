@@ -1,70 +1,82 @@
-"""A lane's decisions: which block goes to which node, and when it goes again. No I/O.
+"""A lane's decisions: which block is reduced next, which goes to which node, and when it goes again. No I/O.
 
-A block goes to the first healthy node whose window has room. It is on its way to each node at most once at a time, and
-a node that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies, and an
-acknowledgement that comes late still counts.
+The lane does not judge congestion: each node says how much it takes (`edge/credit.py`). A block goes to the first
+healthy node that has credit for it. It is on its way to each node at most once at a time, and goes elsewhere only when
+its node has stopped making progress. So slow nodes cannot cause a storm of copies, and a late answer still counts.
 
 Raw blocks wait for the lane's reducer. They go to a node if the lane has none, or if it has fallen behind.
 """
 
 import math
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from itertools import chain, islice
 from operator import attrgetter
+from typing import NamedTuple
 
 from beamloop.edge.packing import Packed
-from beamloop.edge.protocol import SYNCS_AN_ANSWER
-from beamloop.edge.sending.block import Block
-from beamloop.edge.sending.channel import HOME, Channel, Route
+from beamloop.edge.protocol import Credit, Departure, Shortage
+from beamloop.edge.sending.block import Block, State
+from beamloop.edge.sending.channel import HOME, Channel
 from beamloop.edge.sending.holdings import Holdings
 from beamloop.edge.sending.suspects import Suspects
-from beamloop.storage.rate_meter import RateMeter
-from beamloop.storage.window import FEWEST_BLOCKS, LEAST_TARGET_S
 
-LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.2, 1.0
-SATURATED_PATIENCE_S = 5.0  # With a node that is getting on, as fast as its disk or network allows.
-RETURNED_WITHIN_S = 0.7  # Rows share slow disks with pixels, and fewer raw blocks would not speed them.
+FEWEST_BLOCKS = 2  # So many of each kind may be unanswered at the first choice, whatever its credit.
+LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.2, 1.0  # With a node that answers for no block.
+BUSY_PATIENCE_S = 5.0  # With one that is getting on as fast as its disk or network allows.
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
-RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
+BEHIND_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
-MANY_HITS_SHARE = 0.02  # A frame's record, over its pixels. That is about one hit in ten.
-AT_RISK_SHARE = 0.4  # Of the resend window.
-LATE_TICK_S, RECENT_TICKS = 0.01, 20  # One recent tick that was later shows that the lane is short of CPU.
+NEW_RECORD_S = (
+    1.0  # One that has waited for longer is part of a backlog, which must not hold the reducer back.
+)
 RAW_LATELY_S = 10.0
 PAUSE_AFTER_REFUSAL_S = 0.2
-ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
+ANSWER_AWAITED_S = 2.0  # For a block that expired while a node had it.
 TAKEN_BACK_AT_ONCE = 16  # Blocks, from a node that has kept them and makes no second copies.
 TRIES_BEFORE_REJECTION = 3  # A block that was cut short on its way looks like one of the wrong size.
+
+
+class Assignment(NamedTuple):
+    channel: Channel
+    block: Block
+    departure: Departure
 
 
 class Outbox:
     def __init__(self, window_s: float, max_bytes: int) -> None:
         self.held = Holdings(window_s, max_bytes)
         self.channels: list[Channel] = []
-        self.routes: defaultdict[int, Route] = defaultdict(Route)  # By node.
         self.reducing = False  # Whether raw blocks wait for the lane's reducer.
+        self.threads = 0  # How many it has for that.
         # Whether this block or a later one may be from other settings than a node would give it.
         self.in_doubt_from: Callable[[Block], bool] = lambda _: False
+        self.on_pixels_released: Callable[[Block], None] = lambda _: None  # Of a raw block that a node keeps.
         self.resent_blocks = 0
         self.frame_bytes = 0  # What one of the latest frames takes to send raw.
-        self._frame_record_bytes = 0.0  # And as a record, smoothed.
-        self._latency_s = self._lateness_s = 0.0
-        self._ticks_late_s = deque([0.0], RECENT_TICKS)
-        self._offers = RateMeter()
+        self._latency_s = 0.0
         self._suspects = Suspects(self.channels, window_s)
-        # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
-        self._awaited: dict[int, tuple[Block, float]] = {}
-        self._sent_raw_at, self._best = -math.inf, HOME
+        # By node: when it last saved a block twice or handed one back, and since when it has owed second copies.
+        self._saved_at = defaultdict[int, float](lambda: -math.inf)
+        self._owing_since = defaultdict[int, float](lambda: -math.inf)
+        self._sent_raw_at = self._narrow_at = -math.inf
 
     @property
     def unsettled_blocks(self) -> int:
-        return len(self.held.blocks) + len(self._awaited)
+        return len(self.held.blocks)
 
     @property
     def takes_only_rows(self) -> bool:
         """Whether the edge nodes take rows, and none takes pixels, as when their disks are full."""
-        return all(it.troubled for it in self.channels) and any(it.takes_rows for it in self.channels)
+        channels = self.channels
+        return all(channel.troubled for channel in channels) and any(
+            channel.takes_rows for channel in channels
+        )
+
+    @property
+    def cores(self) -> float:
+        """The lane's share of its machine, while other lanes there are behind too."""
+        return min(filter(None, (channel.credit.cores for channel in self.channels)), default=math.inf)
 
     def left_since(self, ticket: int, time: float) -> bool:
         """Whether the block was sent since then, and is unanswered."""
@@ -75,153 +87,134 @@ class Outbox:
         return {channel.node for channel in self.channels if channel.open(now)} - late
 
     def nodes_in_use(self) -> set[int]:
-        return {it.node for it in self.channels if it.in_use}
+        return {channel.node for channel in self.channels if channel.in_use}
 
     def overloaded(self, now: float) -> bool:
         """Whether frames keep being lost because the edge nodes are too slow."""
         return self.held.records.overloaded(now) or (not self.reducing and self.held.raw.overloaded(now))
 
     def reducer_behind(self, now: float) -> bool:
-        return self.reducing and bool(raw := self.held.raw) and now - raw.oldest.offered_at > RAW_AFTER_S
+        return self.reducing and bool(raw := self.held.raw) and now - raw.oldest.queued_at > BEHIND_AFTER_S
 
     def sends_raw(self, now: float) -> bool:
         return not self.reducing or now < self._sent_raw_at + RAW_LATELY_S
 
-    def ticked(self, late_s: float) -> None:
-        """The lane's event loop woke this late, and hears every answer as late."""
-        self._lateness_s += 0.2 * (min(late_s, MOST_PATIENCE_S) - self._lateness_s)
-        self._ticks_late_s.append(late_s)
-
-    def hear(self, node: int, sync_s: float, now: float, *, saturated: bool, crossing: bool) -> None:
-        route = self.routes[node]
-        route.sync_s, route.saturated = sync_s, saturated
-        route.raw.delay_s = route.records.delay_s = SYNCS_AN_ANSWER * (sync_s + self._lateness_s)
-        if saturated:
-            route.saturated_at = now
-        if crossing:
-            route.crossing_at = now
-
-    def add(self, block: Block, defer_s: float = 0.0) -> None:
-        if defer_s:
-            self.held.defer(block, defer_s)
-        else:
-            self.held.add(block)
-        self._offers.note(block.offered_at)
+    def hear(self, channel: Channel, credit: Credit, now: float) -> None:
+        channel.credit, channel.heard_at = credit, now
+        if credit.shortage == Shortage.NETWORK:
+            self._narrow_at = now
 
     def take_to_reduce(self, now: float) -> Block | None:
-        """Hand it back with `reduced`."""
-        if not self.reducing:
-            return None
-        return self.held.raw.take(now) if self.held.raw else self.held.take_evicted(now)
+        """The block that is admitted next. Hand it back with `reduced` or `put_back`.
 
-    def reduced(self, block: Block, record: Packed | None, now: float) -> None:
-        """None: it must be sent raw. The record of a block that was given up meanwhile is dropped, because its owner
-        may have used the buffer again.
+        None is admitted while new records wait for a node on this machine that lacks only processor time.
         """
-        if block.ticket not in self.held.unreduced:
-            return
+        held = self.held
+        if not (self.reducing and held.raw):
+            return None
+        has_new_records = held.records and now < held.records[-1].queued_at + NEW_RECORD_S
+        if has_new_records and any(channel.lacks_our_cores(now) for channel in self.channels):
+            return None
+        held.move(block := held.raw.next(now), State.REDUCING, now)
+        return block
+
+    def put_back(self, block: Block, now: float) -> None:
+        if block.state == State.REDUCING:
+            self.held.move(block, State.RAW, now)
+
+    def reduced(self, block: Block, record: Packed | None, now: float) -> bool:
+        """None: it must be sent raw. Returns False if the outcome comes too late to be used.
+
+        The record of a block that was given up meanwhile is dropped, since its buffer may have been used again.
+        """
+        if block.state != State.REDUCING:
+            return False
         self.held.raw.done(now)
         if record is None:
-            block.irreducible, block.queued_at, self.held.again[block.ticket] = True, now, block
+            block.irreducible = True
+            self.held.move(block, State.FOR_NODE, now)
         else:
-            self._frame_record_bytes += 0.05 * (
-                record.size_bytes / len(block.info) - self._frame_record_bytes
-            )
             self.held.add_record(block, record, now)
+        return True
 
-    def assign(self, idle: Iterable[Channel], now: float) -> list[tuple[Channel, Block]]:
+    def assign(self, idle: Iterable[Channel], now: float) -> list[Assignment]:
         """A block for each of these channels that should send one now. From here on those count as sent."""
         held = self.held
-        if not (held.again or held.records or (held.raw and (not self.reducing or self.reducer_behind(now)))):
+        if not (
+            held.for_node or held.records or (held.raw and (not self.reducing or self.reducer_behind(now)))
+        ):
             return []
-        healthy, assigned = self.healthy_nodes(now), []
-        # If nobody can do better, a late home keeps getting new blocks, and is busy once its disk wakes.
-        takers = healthy or {it.node for it in self.channels if it.open(now)} & {HOME}
-        takers = takers or {it.node for it in self.channels if it.keeps and not it.overdue}
-        takers = takers or {
-            it.node for it in self.channels if it.troubled and it.takes_rows and not it.overdue
-        }
-        self._best = best = min(takers, default=HOME)
-        # What goes elsewhere would leave this machine by the same full network.
-        if self.routes[best].narrow(now) and any(it.same_machine for it in self.channels if it.node == best):
-            takers = takers & {best}
-        for channel in sorted(idle, key=attrgetter("node")):
-            if (
-                channel.node not in takers
-                or now < channel.paused_until
-                or channel.sent_bytes >= channel.credit_bytes
-            ):
+        takers, assigned = self._takers(now), []
+        best = min(takers, default=HOME)
+        for channel in sorted(idle, key=attrgetter("node", "number")):
+            if channel.node not in takers or now < channel.paused_until:
                 continue
-            if block := self._take(channel, best, now, again=bool(healthy) or channel.troubled):
-                route, raw = self.routes[channel.node], block.ticket in held.unreduced
+            spare = channel.node != best
+            if channel.sent_bytes < channel.credit_bytes and (block := self._take(channel, best, now)):
                 size_bytes = block.size_bytes or len(block.info) * max(self.frame_bytes, 1)
-                shared = channel.node != best or route.saturated
-                (route.raw if raw else route.records).sent(
-                    (channel, block.ticket), size_bytes, now, shared=shared
-                )
-                channel.unanswered[block.ticket] = now
-                held.readers.pop(block.ticket, None)
-                assigned.append((channel, block))
+                raw, block.was_sent = block.ticket in held.unreduced, True
+                departure = channel.note_sent(block.ticket, size_bytes, now, raw=raw, spare=spare)
+                assigned.append(Assignment(channel, block, departure))
         return assigned
 
     def saved(self, channel: Channel, ticket: int, now: float) -> Block | None:
         """The block, the first time that it is acknowledged."""
-        route = self.routes[channel.node]
-        route.saved_at = route.owing_since = now
+        self._saved_at[channel.node] = self._owing_since[channel.node] = now
         self._answered(channel, ticket, now)
-        return self._awaited.pop(ticket)[0] if ticket in self._awaited else self.held.remove(ticket)
+        return self.settle(ticket, now)
 
     def kept(self, channel: Channel, ticket: int, now: float) -> None:
         """The node has synced the record, and acknowledges it once its network has carried a second copy."""
         self._answered(channel, ticket, now)
         if not channel.kept:
-            self.routes[channel.node].owing_since = now
+            self._owing_since[channel.node] = now
         if block := self.held.blocks.get(ticket):
-            channel.kept[ticket] = None
-            self.held.note_kept(block)
-        elif ticket in self._awaited:
-            self._awaited[ticket][0].kept_once = True
+            block.kept_once = True
+            if block.state != State.EXPIRED:
+                channel.kept[ticket] = None
+            if block.content is not None:
+                self.held.move(block, State.KEPT, now)
 
     def returned(self, channel: Channel, ticket: int, record: Packed, now: float) -> Block | None:
         """The node has saved the rows of a raw block, and has no room for its record. The block, if that is news."""
-        (route := self.routes[channel.node]).saved_at = now
+        self._saved_at[channel.node] = now
         under_way = getattr(record.message, "under_way", False) and channel.owes_answer(ticket)
-        fills_the_network = route.narrow(now) and not channel.same_machine
-        self._answered(channel, ticket, now, allowed_s=RETURNED_WITHIN_S * (not fills_the_network))
-        if ticket in self._awaited and ticket not in self.held.blocks:
-            self.held.add(self._awaited.pop(ticket)[0])
-        if block := self.held.unreduced.get(ticket):
-            is_news = not block.record_bytes
+        self._answered(channel, ticket, now)
+        if not (block := self.held.blocks.get(ticket)):
+            return None
+        is_news = not block.was_reduced
+        if is_news:
             self.held.add_record(block, record, now)
-            if under_way:
-                self.held.records.discard(ticket)
-                route.records.sent((channel, ticket), block.size_bytes, now, shared=True)
-                channel.unanswered[ticket] = now
-            return block if is_news else None
-        if not any(it.owes_answer(ticket) or ticket in it.kept for it in self.channels):
-            self._send_again(ticket, now)  # Its record may be on this channel too, and is awaited no more.
-        return None
+        if is_news and under_way:
+            self.held.move(block, State.SENT, now)
+            channel.note_sent(ticket, block.size_bytes, now, raw=False, spare=False)
+        self._send_again_if_orphaned(
+            ticket, now
+        )  # Its record may be on this channel too, and is awaited no more.
+        return block if is_news else None
 
     def refused(self, channel: Channel, ticket: int, now: float) -> None:
         channel.paused_until = now + PAUSE_AFTER_REFUSAL_S
-        self._withdraw(channel, ticket, now)
+        self.withdraw(channel, ticket, now)
 
     def rejected(self, channel: Channel, ticket: int, now: float) -> Block | None:
         """The block, once it is given up."""
-        self._withdraw(channel, ticket, now)
-        if block := self.held.blocks.get(ticket):
+        self.withdraw(channel, ticket, now)
+        if (block := self.held.blocks.get(ticket)) and block.state != State.EXPIRED:
             block.rejections += 1
             if block.rejections >= TRIES_BEFORE_REJECTION:
-                return self.held.remove(ticket)
+                return self.settle(ticket, now)
         return None
 
-    def forget(self, channel: Channel, ticket: int) -> None:
+    def withdraw(self, channel: Channel, ticket: int, now: float) -> None:
         """No answer to this block will come on this channel."""
-        route = self.routes[channel.node]
-        for window in route.raw, route.records:
-            window.forget((channel, ticket))
-        for tickets in channel.unanswered, channel.overdue, channel.kept:
-            tickets.pop(ticket, None)
+        channel.forget(ticket)
+        self._send_again_if_orphaned(ticket, now)
+
+    def settle(self, ticket: int, now: float) -> Block | None:
+        if block := self.held.blocks.get(ticket):
+            self.held.move(block, State.SETTLED, now)
+        return block
 
     def closed(self, channel: Channel, now: float, *, by_lane: bool) -> None:
         self.channels.remove(channel)
@@ -229,188 +222,235 @@ class Outbox:
             self._suspects.note_lost_connection(channel.node, now)
         for ticket in [*channel.unanswered, *channel.overdue, *channel.kept]:
             blamed = not by_lane and (ticket in channel.unanswered or channel.silenced_by(ticket))
-            if blamed and (block := self.held.unreduced.get(ticket)):
+            if blamed and (block := self._needing_a_node(ticket)):
                 self._suspects.blame(block, channel, now)
-            self._withdraw(channel, ticket, now)
-        if not by_lane and all(it.node != channel.node for it in self.channels):
-            # A node that starts again does not know that its network is full, and would flood it with a large window.
-            self.routes.pop(channel.node, None)
+            self.withdraw(channel, ticket, now)
 
     def remove_deadly(self, now: float) -> list[Block]:
         """The raw blocks that are given up, because they may be what crashes the nodes."""
-        return list(filter(None, map(self.held.remove, self._suspects.judge(now))))
+        return list(filter(None, (self.settle(ticket, now) for ticket in self._suspects.judge(now))))
 
     def find_overdue(self, now: float) -> None:
-        """A node that is still answering is only busy, and a second copy of its work would not help."""
-        if self.healthy_nodes(now) and (suspect := self._suspects.release(self.held.blocks, now)) is not None:
-            self._send_again(suspect, now)
+        """A node that is still getting on is only busy, and a second copy of its work would not help."""
+        suspect = self._suspects.release(self.held.blocks, now) if self.healthy_nodes(now) else None
+        if suspect and suspect.state == State.SUSPECT:
+            self._send_again(suspect, State.FOR_NODE, now)
         # It is longer when even the answers that come first are slow, since sending again would then only add load.
         patience_s = min(max(3 * self._latency_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
-        if all(it.behind for it in self.channels):  # No node would be quicker.
+        if all(channel.credit.late for channel in self.channels):  # No node would be quicker.
             patience_s = MOST_PATIENCE_S
         for channel in self.channels:
-            route = self.routes[channel.node]
-            is_short = route.saturated or route.narrow(now)
-            busy_s = SATURATED_PATIENCE_S if is_short else MOST_PATIENCE_S
-            deadline = now - (patience_s if route.silent_s(now) > patience_s else busy_s)
-            for ticket in [ticket for ticket, sent_at in channel.unanswered.items() if sent_at < deadline]:
-                if is_short and route.saved_at > deadline and ticket not in self.held.unreduced:
-                    continue  # The node is saving others, and a record can wait its turn.
-                block = self.held.unreduced.get(ticket) if channel.silenced_by(ticket) else None
-                if block and block.on_last_try:
-                    continue  # The node speaks again, or its connection ends.
-                channel.overdue[ticket] = channel.unanswered.pop(ticket)
-                if block:
-                    self._suspects.hold_if_suspect(block, now)
-                self._send_again(ticket, now)
-            if channel.kept and not self.healthy_nodes(now) - {channel.node}:
-                route.owing_since = now  # It needs a moment to find a partner that has come back.
-            owed_s = now - route.owing_since
-            # From the node's own machine, any other way would lead through the same full network.
-            owed_long = owed_s > SATURATED_PATIENCE_S and not channel.same_machine
-            if channel.kept and (owed_long or min(route.silent_s(now), owed_s) > MOST_PATIENCE_S):
-                self._take_back(channel, now)
+            self._note_overdue(channel, patience_s, now)
+            if channel.kept:
+                self._take_back_if_stuck(channel, now)
+        for ticket in [ticket for channel in self.channels for ticket in channel.overdue]:
+            self._send_again_if_orphaned(ticket, now)
 
     def age_out(self, now: float) -> list[Block]:
-        """Drop blocks until the rest fit their time and the memory. Returns those that are lost."""
-        while block := self.held.next_to_drop(now):
-            self._drop(block, now)
-        lost = []
-        for ticket, (block, until) in list(self._awaited.items()):
-            if now > until or not any(channel.owes_answer(ticket) for channel in self.channels):
-                del self._awaited[ticket]
+        """Free blocks until the rest fit their time and the memory. Returns those that are lost."""
+        held, lost = self.held, []
+        while block := held.next_to_free(now):
+            if block.state == State.KEPT:
+                self._release(block, now)
+                continue
+            self._expire(block, now)
+            if not self._owing(block.ticket):
                 lost.append(block)
+                held.move(block, State.SETTLED, now)
+        for block in list(held.expired):
+            if now > block.queued_at + ANSWER_AWAITED_S or not self._owing(block.ticket):
+                lost.append(block)
+                held.move(block, State.SETTLED, now)
         return lost
 
-    def shed(self, now: float) -> Block | None:
-        """Drop the least useful block that nobody has begun, but only while others are being saved or counted."""
+    def release_a_kept(self, now: float) -> bool:
+        """Free the memory of a block that a node has synced. It still waits for the answer."""
+        if found := bool(self.held.kept):
+            self._release(self.held.kept.oldest, now)
+        return found
+
+    def release_kept_pixels(self, now: float) -> bool:
+        """The same, for a block that was sent raw."""
+        if block := next((block for block in self.held.kept if not block.was_reduced), None):
+            self._release(block, now)
+        return block is not None
+
+    def shed(self, block: Block, now: float) -> None:
+        self._expire(block, now)
+        self.settle(block.ticket, now)
+
+    def may_shed(self, now: float) -> bool:
+        """Only while others are being saved or counted."""
         held = self.held
-        moving = held.records.moving(now) or (held.raw.moving(now) and not self.reducing)
-        if (moving or self.takes_only_rows) and (block := held.least_useful(now)):
-            held.drop(block, now)
-            return block
+        return (
+            held.records.moving(now) or (held.raw.moving(now) and not self.reducing) or self.takes_only_rows
+        )
+
+    def silent_s(self, channel: Channel, now: float) -> float:
+        """For how long its node has shown no progress with second copies."""
+        return now - max(self._saved_at[channel.node], channel.heard_at if channel.credit.busy else -math.inf)
+
+    def _takers(self, now: float) -> set[int]:
+        """If nobody can do better, a late home keeps getting new blocks, and is busy once its disk wakes."""
+        channels = self.channels
+        takers = (
+            self.healthy_nodes(now)
+            or {channel.node for channel in channels if channel.open(now)} & {HOME}
+            or {channel.node for channel in channels if channel.keeps and not channel.overdue}
+            or {
+                channel.node
+                for channel in channels
+                if channel.troubled and channel.takes_rows and not channel.overdue
+            }
+        )
+        best = min(takers, default=HOME)
+        for channel in channels:
+            if channel.node == best and channel.same_machine and channel.credit.shortage == Shortage.NETWORK:
+                return takers & {
+                    best
+                }  # What goes elsewhere would leave this machine by the same full network.
+        return takers
+
+    def _take(self, channel: Channel, best: int, now: float) -> Block | None:
+        """A block that its node still owes an answer for is not sent there again, but waited for once more."""
+        if channel.node != best and (channel.number or not channel.credit.takes_spare):
+            return None
+        while block := self._next_for(channel, best, now):
+            self.held.move(block, State.SENT, now)
+            if channel.node not in self._owing(block.ticket):
+                if self.reducing and not (block.was_reduced or block.irreducible):
+                    self._sent_raw_at = now
+                return block
         return None
 
-    def close(self) -> list[Block]:
-        """Drop everything."""
-        awaited, self._awaited = [block for block, _ in self._awaited.values()], {}
-        return [*awaited, *filter(None, map(self.held.remove, list(self.held.blocks)))]
-
-    def _take(self, channel: Channel, best: int, now: float, *, again: bool) -> Block | None:
-        """What is to be sent again goes first, then records. A node that takes only rows gets only raw blocks."""
-        held, spill = self.held, channel.node != best
-        waited_since = now - SPILL_AFTER_S * spill
-        raw, records = (self._has_room(channel.node, best, now, raw=it) for it in (True, False))
+    def _next_for(self, channel: Channel, best: int, now: float) -> Block | None:
+        held, fewest, spare = self.held, self._fewest_blocks(channel, best), channel.node != best
+        waited_since = now - SPILL_AFTER_S * spare
         # On a full network, one raw block would hold up the records of many.
-        if spill or (self.reducing and not channel.same_machine and not held.again):
-            raw &= all(now > it.crossing_at + RAW_LATELY_S for it in self.routes.values())
-        records &= channel.keeps or not channel.troubled
-        for block in held.again.values() if again and (raw or records) else ():
-            fits = raw if block.ticket in held.unreduced else records
-            if fits and block.queued_at <= waited_since and not channel.owes_answer(block.ticket):
-                return held.again.pop(block.ticket)
+        narrow = now < self._narrow_at + RAW_LATELY_S
+        takes_raw = channel.has_credit(raw=True, fewest_blocks=fewest) and not (spare and narrow)
+        if takes_raw and held.for_node and held.for_node.oldest.queued_at <= waited_since:
+            return held.for_node.oldest
         # Pixels are kept for seconds, and records for a minute. So old records leave the processors to a reducer.
-        crowded = channel.crowded or (channel.same_machine and self.reducer_behind(now))
-        records_wait = crowded and self.reducing and held.roomy
-        take = held.records.take_unless_it_can_wait if records_wait else held.records.take
-        if (
-            records
-            and held.records
-            and held.records.oldest.queued_at <= waited_since
-            and (taken := take(now))
-        ):
-            return taken
-        if not (raw and held.raw and held.raw.oldest.queued_at <= waited_since):
+        crowded = channel.credit.crowded and self.reducing and held.roomy
+        record = held.records.pressing(now) if crowded or not held.records else held.records.next(now)
+        takes_records = (channel.keeps or not channel.troubled) and not channel.number
+        takes_records = takes_records and channel.has_credit(raw=False, fewest_blocks=fewest)
+        if record and takes_records and held.records.oldest.queued_at <= waited_since:
+            return record
+        if not (takes_raw and held.raw and held.raw.oldest.queued_at <= waited_since):
             return None
-        if self.reducing:
-            if (held.records and not records_wait) or not self._worth_sending_raw(channel, now):
-                return None
-            self._sent_raw_at = now
-        return held.raw.take(now)
+        if not self.reducing:
+            return held.raw.next(now)
+        if record or (narrow and not channel.same_machine) or not self._worth_sending_raw(channel, now):
+            return None
+        return None if (block := held.raw.next(now)).was_sent else block
 
-    def _has_room(self, node: int, best: int, now: float, *, raw: bool) -> bool:
-        window, best_window = (self.routes[it].raw if raw else self.routes[it].records for it in (node, best))
-        # The paths away from home may be far slower, and shared. Only a few blocks in all try them.
+    def _fewest_blocks(self, channel: Channel, best: int) -> int:
+        """The paths away from home may be far slower, and shared. So only a few blocks in all try them."""
+        if channel.node == HOME:
+            return FEWEST_BLOCKS
+        spare = channel.node != best
         away = sum(
-            not it.silenced_by(ticket) or ticket in it.unanswered
-            for it in self.channels
-            if it.node not in (HOME, node)
-            for ticket in chain(it.unanswered, it.overdue)
+            not other.silenced_by(ticket) or ticket in other.unanswered
+            for other in self.channels
+            if other is not channel and other.node != HOME and not (spare and other.node == best)
+            for ticket in chain(other.unanswered, other.overdue)
         )
-        if node != best:
-            busy = away - sum(len(it.unanswered) for it in self.channels if it.node == best != HOME)
-            return window.could_relieve(best_window, now) and window.has_room(1 - busy)
-        # A window would take many slow syncs to grow, so all that is offered within an answer's syncs may go at once.
-        route = self.routes[node]
-        syncs_s = SYNCS_AN_ANSWER * route.sync_s * (not route.saturated and not route.narrow(now))
-        offered = self._offers.since_start_per_s(now) * syncs_s if syncs_s > LEAST_TARGET_S else 0
-        return window.has_room(max(offered, window.fewest_blocks if node == HOME else FEWEST_BLOCKS - away))
+        return (1 if spare else FEWEST_BLOCKS) - away
 
     def _worth_sending_raw(self, channel: Channel, now: float) -> bool:
-        """On the lane's own machine a large block costs more raw, unless its frames are small and many are hits.
-
-        One of small frames goes all the same if it might be lost, while the lane lacks only threads and not CPU.
-        """
-        if channel.troubled or not self.reducer_behind(now) or self.in_doubt_from(self.held.raw.oldest):
-            return False
-        if not channel.same_machine:
-            return True
-        many_hits = self._frame_record_bytes > MANY_HITS_SHARE * self.frame_bytes
+        """On the lane's own machine a large block costs more raw. One of small frames may use cores that lie idle."""
         raw = self.held.raw
-        at_risk = now - raw.oldest.offered_at > AT_RISK_SHARE * self.held.window_s
-        has_cpu = max(self._ticks_late_s) <= LATE_TICK_S and not raw.overloaded(now)
-        frames = 1 if many_hits or (at_risk and has_cpu) else len(raw.oldest.info)
-        return self.frame_bytes * frames <= SMALL_BLOCK_BYTES
+        if channel.troubled or not self.reducer_behind(now) or self.in_doubt_from(raw.oldest):
+            return False
+        frames = 1 if self.threads + 1 <= channel.credit.cores else len(raw.oldest.info)
+        return not channel.same_machine or self.frame_bytes * frames <= SMALL_BLOCK_BYTES
 
-    def _answered(self, channel: Channel, ticket: int, now: float, allowed_s: float = 0.0) -> None:
-        route, held = self.routes[channel.node], self.held
-        for window in route.raw, route.records:
-            window.answered((channel, ticket), now, gently=channel.node != self._best, allowed_s=allowed_s)
-        sent_at = channel.unanswered.pop(ticket, None)
+    def _answered(self, channel: Channel, ticket: int, now: float) -> None:
+        held, sent_at = self.held, channel.unanswered.get(ticket)
         if ticket in held.blocks and ticket not in channel.kept:
             waited_s = max(3 * self._latency_s, LEAST_PATIENCE_S) if sent_at is None else now - sent_at
             self._latency_s += 0.05 * (min(waited_s, MOST_PATIENCE_S) - self._latency_s)
-        channel.overdue.pop(ticket, None)
-        channel.kept.pop(ticket, None)
+        channel.forget(ticket)
         (held.raw if ticket in held.unreduced else held.records).done(now)
 
-    def _withdraw(self, channel: Channel, ticket: int, now: float) -> None:
-        self.forget(channel, ticket)
-        self._send_again(ticket, now)
+    def _owing(self, ticket: int) -> set[int]:
+        return {channel.node for channel in self.channels if channel.owes_answer(ticket)}
 
-    def _send_again(self, ticket: int, now: float) -> None:
-        """A record that has a copy takes its turn among the others. One that was released can only be given up."""
-        held = self.held
-        if not (block := held.blocks.get(ticket)) or ticket in held.records:
+    def _needing_a_node(self, ticket: int) -> Block | None:
+        """The block, if it is raw and this lane cannot reduce it."""
+        block = self.held.unreduced.get(ticket)
+        return block if block and (block.irreducible or not self.reducing) else None
+
+    def _note_overdue(self, channel: Channel, patience_s: float, now: float) -> None:
+        busy, waits_its_turn = channel.credit.busy, channel.credit.shortage == Shortage.PROCESSORS
+        if ((busy or waits_its_turn) and channel.is_heard(now)) or now <= self._saved_at[
+            channel.node
+        ] + patience_s:
+            patience_s = BUSY_PATIENCE_S if busy else MOST_PATIENCE_S
+        for ticket in [
+            ticket for ticket, sent_at in channel.unanswered.items() if sent_at < now - patience_s
+        ]:
+            if busy and self._saved_at[channel.node] > now - patience_s and ticket not in self.held.unreduced:
+                continue  # The node is saving others, and a record can wait its turn.
+            block = self._needing_a_node(ticket) if channel.silenced_by(ticket) else None
+            if block and block.on_last_try:
+                continue  # The node speaks again, or its connection ends.
+            channel.overdue[ticket] = channel.unanswered.pop(ticket)
+            if block:
+                self._suspects.hold_if_suspect(block, now)
+
+    def _send_again_if_orphaned(self, ticket: int, now: float) -> None:
+        """For a block that no node can be relied on for any more. A raw one is reduced here if it can be."""
+        if not (block := self.held.blocks.get(ticket)):
             return
-        if ticket in self._suspects:
-            held.again.pop(ticket, None)
-        elif block.content is None:
-            if not any(ticket in channel.kept for channel in self.channels):
-                self._drop(block, now)
-        elif block.kept_once and ticket not in held.unreduced:
-            held.queue_record(block, now)
-            self.resent_blocks += 1
-        elif ticket not in held.again:
-            held.queue_again(block)
-            self.resent_blocks += 1
+        if ticket in self._suspects and block.state in (State.SENT, State.FOR_NODE) and not block.was_reduced:
+            self.held.move(block, State.SUSPECT, now)
+        if block.state not in (State.SENT, State.KEPT, State.RELEASED):
+            return
+        if any(ticket in channel.unanswered or ticket in channel.kept for channel in self.channels):
+            return
+        if block.state == State.RELEASED:
+            self._expire(block, now)
+        elif not block.was_reduced and not self._needing_a_node(ticket):
+            self._send_again(block, State.RAW, now)
+        elif not (owing := self._owing(ticket)) or self._takers(now) - owing:
+            state = State.RECORD if block.was_reduced else State.FOR_NODE if block.irreducible else State.RAW
+            self._send_again(block, state, now)
 
-    def _take_back(self, channel: Channel, now: float) -> None:
+    def _send_again(self, block: Block, state: State, now: float) -> None:
+        self.held.move(block, state, now)
+        self.resent_blocks += 1
+
+    def _take_back_if_stuck(self, channel: Channel, now: float) -> None:
         """Avoid a node that makes no second copies, and send what it has kept to the others.
 
         A few go at a time, since the node may only have paused, and they would all cross the network twice.
         """
-        for it in self.channels:
-            if it.node == channel.node:
-                it.paused_until = now + PAUSE_AFTER_REFUSAL_S
+        if not self.healthy_nodes(now) - {channel.node}:
+            self._owing_since[channel.node] = now  # It needs a moment to find a partner that has come back.
+        owed_s = now - self._owing_since[channel.node]
+        # From the node's own machine, any other way would lead through the same full network.
+        owed_long = owed_s > BUSY_PATIENCE_S and not channel.same_machine
+        if not owed_long and min(self.silent_s(channel, now), owed_s) <= MOST_PATIENCE_S:
+            return
+        for other in self.channels:
+            if other.node == channel.node:
+                other.paused_until = now + PAUSE_AFTER_REFUSAL_S
         if not self.held.records:
             blocks = filter(None, map(self.held.blocks.get, reversed(channel.kept)))
-            for block in list(islice((it for it in blocks if it.content is not None), TAKEN_BACK_AT_ONCE)):
-                del channel.kept[block.ticket]
-                self._send_again(block.ticket, now)
+            for block in list(
+                islice((block for block in blocks if block.state == State.KEPT), TAKEN_BACK_AT_ONCE)
+            ):
+                self.withdraw(channel, block.ticket, now)
 
-    def _drop(self, block: Block, now: float) -> None:
-        self.held.drop(block, now)
-        self._awaited[block.ticket] = block, now + ANSWER_AWAITED_S
+    def _release(self, block: Block, now: float) -> None:
+        self.held.move(block, State.RELEASED, now)
+        if not block.was_reduced:
+            self.on_pixels_released(block)
+
+    def _expire(self, block: Block, now: float) -> None:
+        self.held.expire(block, now)
         for channel in self.channels:
             channel.kept.pop(block.ticket, None)

@@ -23,7 +23,7 @@ T = TypeVar("T")
 _Glance = tuple[int, bytes]  # The address of a frame, and the fingerprint of eight of its rows.
 
 _LARGE_FRAME_BYTES = 1 << 19  # Finding each of smaller frames would cost more than sharing a call saves.
-_CALL_S, _CALL_SHARE = 0.25, 0.2  # What a shared call should take at most, and as a share of the window.
+_CALL_S, _CALL_SHARE = 0.2, 0.2  # What a shared call should take at most, and as a share of the window.
 
 
 class CallSharing:
@@ -56,7 +56,6 @@ class Overwritten(Exception):
 class Reduced(NamedTuple):
     record: Packed
     raw_bytes: int
-    fingerprint: bytes  # Of the raw pixels.
     buffer_reused: bool = False  # The sender's functions read one block into the buffer of another.
 
 
@@ -105,7 +104,7 @@ def _read(block: Block) -> _Read:
     raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
     if block.loan:
         return _Read(block, pixels, raw_bytes, b"")
-    return _Read(block, pixels, raw_bytes, block.fingerprint or fingerprint(pixels), _glances(pixels))
+    return _Read(block, pixels, raw_bytes, fingerprint(pixels), _glances(pixels))
 
 
 def _glances(pixels: Any) -> list[_Glance]:
@@ -152,4 +151,4 @@ def _finish(reducer: Any, read: _Read, pieces: list[Records] | None) -> Reduced:
         are_made_by(it.rows, reducer.digest) for it in pieces
     ):
         record = record._replace(message=replace(record.message, digest=0, finished=True))
-    return Reduced(record, read.raw_bytes, read.fingerprint)
+    return Reduced(record, read.raw_bytes)

@@ -15,7 +15,7 @@ from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.packing import Packed, join_rows, rows_alone
-from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, SYNCS_AN_ANSWER, BlockAnswers
+from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, SYNCS_AN_ANSWER, BlockAnswers, Shortage
 from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.errors import Refused
@@ -90,11 +90,11 @@ class RowsAhead:
 
     async def _until_due(self, within_s: float) -> bool:
         """A slow sync makes no record late, since it would delay the rows as much."""
-        end, routes = self._host.now() + within_s, self._outbox.routes
+        end, channels = self._host.now() + within_s, self._outbox.channels
         while (now := self._host.now()) < end:
             due = math.inf
             if self._held:
-                sync_s = max((routes[node].sync_s for node in self._outbox.nodes_in_use()), default=0.0)
+                sync_s = max((channel.credit.sync_s for channel in channels if channel.in_use), default=0.0)
                 due = next(iter(self._held.values())).queued_at + self._after_s + SYNCS_AN_ANSWER * sync_s
             if (due := max(due, self._next_at)) <= now:
                 return True
@@ -132,7 +132,7 @@ class RowsAhead:
                 if answers.refused:
                     raise Refused("The node cannot save rows.")
                 # While its second copies are on their way, sending again would only add load.
-                if answers.crossing and self._host.now() < began + MOST_PATIENCE_S:
+                if answers.credit.shortage == Shortage.NETWORK and self._host.now() < began + MOST_PATIENCE_S:
                     patience.reschedule(asyncio.get_running_loop().time() + self._patience_s)
 
 

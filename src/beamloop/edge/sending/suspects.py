@@ -56,7 +56,7 @@ class Suspects:
             node, died_at = block.last_death
             others = (at for other, at in self._node_lost_at.items() if other != node)
             together = any(at > max(died_at - TOGETHER_S, block.last_try_at) for at in others)
-            if block.record_bytes or (together and block.deaths < MOST_EXCUSED_DEATHS):
+            if block.was_reduced or (together and block.deaths < MOST_EXCUSED_DEATHS):
                 self.hold_if_suspect(block, now)
             else:
                 deadly.append(block.ticket)
@@ -70,8 +70,8 @@ class Suspects:
             self._tickets.append(ticket)
             self._lost_at = now
 
-    def release(self, blocks: Mapping[int, Block], now: float) -> int | None:
-        """The ticket that may be tried now. They go one at a time, so that the others are cleared."""
+    def release(self, blocks: Mapping[int, Block], now: float) -> Block | None:
+        """The block that may be tried now. They go one at a time, so that the others are cleared."""
         while self._tickets and self._tickets[0] not in blocks:
             self._tickets.popleft()
         if not self._tickets:
@@ -81,4 +81,4 @@ class Suspects:
         if not calm and now < block.offered_at + HELD_SHARE * self._window_s:
             return None
         block.on_last_try, block.last_try_at = block.deaths >= MOST_DEATHS - 1, now
-        return self._tickets.popleft()
+        return blocks[self._tickets.popleft()]
