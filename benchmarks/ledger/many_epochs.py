@@ -1,11 +1,13 @@
 """Five shifts with a move every 2 s: memory, takeovers, restarts and answers, in a young experiment and an old one.
 
-    python -m benchmarks.ledger.many_epochs --ages 2000 216000 --folder /dev/shm/shifts
+    python -m benchmarks.ledger.many_epochs --folder /dev/shm/young
+    python -m benchmarks.ledger.many_epochs --folder /dev/shm/old --past 217600 --like /dev/shm/young
 
 Two edge nodes, two ledgers, an API process and the control store are real. This program stands in for the detector, the
-agent and the centre: it saves made-up frames and outcomes on the edge nodes, and writes the epoch map. Up to each age,
-the shift goes by as fast as its results turn final. It then goes on in real time, with its moves, and is measured.
-A folder that holds a shift already is carried on. The counts of a thousand epochs are checked against the truth.
+agent and the centre: it saves made-up frames and outcomes on the edge nodes, and writes the epoch map. The first
+`--epochs` go by as fast as their results turn final. The shift then goes on in real time, with its moves, and is
+measured. With `--past`, so many epochs come before all that: see made_up_history.py. A folder that holds a shift already
+is carried on. The counts of a thousand epochs are checked against the truth.
 """
 
 import argparse
@@ -21,13 +23,15 @@ from urllib.request import urlopen
 import msgspec
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
+from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.config.file import read_cluster
 from beamloop.config.members import NEWEST_FORMAT, MemberList
 from beamloop.control.epoch_map import WATERMARK_KEY, EpochMap, map_writes
 from beamloop.control.members.protocol import MembersTold, TellMembers
 from beamloop.control.store import open_store
-from beamloop.deploy.joining import found_if_alone
+from beamloop.deploy.joining import STAMP_SUFFIX, found_if_alone
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError
 from beamloop.ledger.publishing import published
@@ -37,6 +41,7 @@ from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
 from beamloop.storage.client import LogClient
 from benchmarks.ledger.ledger_rig import Truth, cpu_s, make_cluster, memory_mb, serve_store, until
+from benchmarks.ledger.made_up_history import STEP, History, original_of
 
 MOVE_EVERY_S, STEADY_S = 2.0, 1.7
 AHEAD_EPOCHS, EPOCHS_A_STEP = (
@@ -130,7 +135,7 @@ async def keep_packing(host, store):
     known = EpochMap()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(known.follow(host, store))
-        while hasattr(known, "packing_writes"):
+        while True:
             with suppress(BeamloopError):
                 while writes := await known.packing_writes(store, 500):
                     await store.commit({}, writes)
@@ -180,6 +185,19 @@ class Bench:
             "store": self._store.pid
         }
 
+    async def write_past(self, store, log):
+        began, young = time.monotonic(), read_cluster(self._options.like / "cluster.toml")
+        self._supervisor.start_all(self._cluster.nodes("edge"))
+        (folder := folder_of(self._cluster, "ledger0")).mkdir()
+        for stamp in folder_of(self._cluster, "store0").glob(f"*{STAMP_SUFFIX}"):
+            (folder / stamp.name).touch()
+        await History(folder_of(young, "ledger0"), self.beamline, self._options.past).write(
+            folder,
+            lambda records: patiently(lambda: log.save(records)),
+            lambda writes: patiently(lambda: store.commit({}, writes)),
+        )
+        print(f"wrote {self._options.past} epochs in {time.monotonic() - began:.0f} s", flush=True)
+
     async def grow_to(self, age):
         """With one ledger, since the other can copy its checkpoint."""
         self._start_those_stopped(self._cluster.nodes("ledger")[1:])
@@ -189,6 +207,7 @@ class Bench:
             with suppress(TimeoutError):
                 await until(lambda: self.watcher.final >= age, 20)
             self._say_memory(f"after {time.monotonic() - began:.0f} s")
+        await asyncio.sleep(RECORDS_KEPT_S + 10)  # Until the hurried epochs' pixels have expired.
         self._start_those_stopped([])
         await self._until_ready()
 
@@ -300,7 +319,9 @@ class Bench:
             if [result.epoch for result in results] != list(range(before - 100, before)):
                 raise SystemExit(f"The page before epoch {before} is not whole.")
             for result in results:
-                self.beamline.truth.check(result)
+                original = original_of(result.epoch) if result.epoch < self._options.past else result.epoch
+                epoch = self.beamline.epoch(original, closed=True)
+                self.beamline.truth.check(replace(result, first_frame=epoch.first_frame, end_frame=epoch.end_frame))
         print("the counts of 1,000 epochs are right", flush=True)
 
 
@@ -313,6 +334,8 @@ async def run(cluster, options):
             closing(open_store(host, cluster)) as store,
             closing(LogClient(host, cluster.nodes("edge"))) as log,
         ):
+            if options.past and not folder_of(cluster, "ledger0").exists():
+                await bench.write_past(store, log)
             works = (
                 bench.watcher.run(store),
                 bench.beamline.run(store, log),
@@ -321,9 +344,8 @@ async def run(cluster, options):
             )
             tasks = [group.create_task(work) for work in works]
             try:
-                for age in options.ages:
-                    await bench.grow_to(age)
-                    await bench.measure()
+                await bench.grow_to(options.past + options.epochs)
+                await bench.measure()
             finally:
                 bench.kill_store()
                 for task in tasks:
@@ -334,11 +356,14 @@ async def run(cluster, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ages", type=int, nargs="+", default=[2000, 216_000], help="in epochs")
-    for name, default in {"rate": 40, "hits": 0.1, "settle": 20.0, "rounds": 7, "seed": 1}.items():
+    defaults = {"epochs": 2000, "past": 0, "rate": 40, "hits": 0.1, "settle": 20.0, "rounds": 7, "seed": 1}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--folder", type=Path, required=True, help="for the nodes' disks")
+    parser.add_argument("--like", type=Path, help="the folder of a young experiment, for --past")
     options = parser.parse_args()
+    if options.past % STEP or bool(options.past) != bool(options.like):
+        parser.error(f"--past goes with --like, and is a multiple of {STEP}")
     options.folder.mkdir(exist_ok=True)
     if not (file := options.folder / "cluster.toml").exists():
         make_cluster(options.folder, options.rate, edges=2, ledgers=2)

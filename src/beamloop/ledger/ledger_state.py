@@ -3,11 +3,15 @@
 `fold` never awaits, so whoever reads the epochs, or copies them, finds entries, slices and review in agreement.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator
+
+import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.control.epoch_map import EpochMap
+from beamloop.control.epoch_pages import ChangedEpochs
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
@@ -34,6 +38,10 @@ READ_LATELY_S = 5.0
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
+def _indexing_version(epoch_entries: EpochEntries) -> int:
+    return epoch_entries.epoch.indexing.version
+
+
 class LedgerState:
     def __init__(
         self, host: Host, cluster: Cluster, reader: FrameClassifier, store: EpochStore | None = None
@@ -47,6 +55,7 @@ class LedgerState:
         self.judge = Judge(
             join, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
         )
+        join.columns.of(_indexing_version, np.int32)
         self.instrument = cluster.instrument
         self.advice = AdviceShown()
         self.lanes = LaneWatch()
@@ -73,12 +82,24 @@ class LedgerState:
         self.join.expire(progress.expired)
         self.join.expire_pixels(progress.pixels_expired)
 
-    def apply_map(self, epochs: Sequence[Epoch]) -> None:
+    def apply_map(self, epochs: ChangedEpochs) -> None:
         """For `EpochMap.follow`."""
-        self.join.apply_map(epochs, mark := self.map.watermark)
+        self.join.apply_map(self._news_in(epochs.numbers), mark := self.map.watermark)
         self.join.leave_out(self.map.left_out)
         if mark:
             self.clock.hear(mark, self._host.now())
+
+    def _news_in(self, numbers: list[int]) -> Iterator[Epoch]:
+        """A scan of the map names every epoch. An old one is closed, so only a reindexing can have changed it."""
+        known, epochs = self.join.entries_by_epoch, self.map.epochs
+        count = len(known)
+        old = [number for number in numbers if number < count and number not in known.recent]
+        if old:
+            versions, revised = self.join.columns.of(_indexing_version, np.int32), self.map.revised
+            yield from (epochs[n] for n in old[:-1] if n in revised and epochs[n].indexing.version > versions[n])
+            yield epochs[old[-1]]  # It shows whether the map is another past's.
+        unchanged = set(old)
+        yield from (epochs[number] for number in numbers if number not in unchanged)
 
     def fold(self) -> None:
         self.backlog.saved_after()

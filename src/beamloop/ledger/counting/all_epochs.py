@@ -18,7 +18,6 @@ import numpy as np
 from beamloop.ledger.counting.epoch_entries import EpochEntries, SavedEntries
 from beamloop.ledger.counting.page_cache import PageCache
 from beamloop.model.entries import Grid
-from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Spans
 from beamloop.model.records import Table
 from beamloop.net.epoch_store import EpochStore
@@ -89,10 +88,6 @@ class AllEpochs(Sequence[EpochEntries]):
         """The recent epochs from this number on, in order."""
         numbers = range(first, len(self)) if len(self) - first < len(self.recent) else sorted(self.recent)
         return iter([self.recent[number] for number in numbers if number >= first and number in self.recent])
-
-    def may_differ_from(self, epoch: Epoch) -> bool:
-        """An old epoch is closed, so the map has news of it only after a reindexing, or if it is another past's."""
-        return epoch.number in self.recent or self.places.item(epoch.number) != epoch.place
 
     def in_memory(self, number: int) -> EpochEntries | None:
         return self.recent.get(number) or (self._in_use[number]() if number in self._in_use else None)

@@ -159,8 +159,6 @@ class EpochJoin:
                 self._young.add(epoch.number)
                 if self.unread is not None:
                     self.unread.add(epoch.number)
-            elif not (epoch.superseded or self.entries_by_epoch.may_differ_from(epoch)):
-                continue
             _require_same(epoch_entries := self.entries_by_epoch[epoch.number], epoch)
             if epoch.number not in self.entries_by_epoch.recent and epoch == epoch_entries.epoch:
                 continue

@@ -1,7 +1,8 @@
 """Which epochs compete for the best setting, and when that is worked out again. `verdicts.shift.best` has the rule."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+import zlib
+from collections.abc import Generator, Mapping, Sequence
 from typing import NoReturn
 
 import numpy as np
@@ -14,12 +15,17 @@ from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.model.trials import has_won, passing_epochs, trial_behind
-from beamloop.verdicts.shift.best import Search, finish
+from beamloop.net.epoch_store import Numbers
+from beamloop.verdicts.shift.best import EVIDENCE_WORK, Search, finish
 from beamloop.verdicts.shift.comparability import cell_name
 
 AT_ONCE_EPOCHS = 1500  # With more, a search would hold up results. So they name what the last one found.
 STEP_WORK, STEP_PAUSE_S = 2000, 0.02  # A step takes about 10 ms.
 LOOK_EVERY_S = 0.25
+LATELY_EPOCHS = 64
+TRIAL_EPOCHS = (
+    1000  # A setting that has lost before the newest so many epochs of trials may be the best again.
+)
 
 Setting = Mapping[str, float | str]
 
@@ -32,8 +38,19 @@ def _is_steady(epoch_entries: EpochEntries) -> bool:
     return epoch_entries.epoch.kind == "steady"
 
 
-def _is_of_a_trial(epoch_entries: EpochEntries) -> bool:
-    return trial_behind(epoch_entries.epoch.cause) is not None
+def _trial_of(epoch_entries: EpochEntries) -> int:
+    """A number for the trial that has opened it, or 0."""
+    trial_id = trial_behind(epoch_entries.epoch.cause)
+    return 0 if trial_id is None else zlib.crc32(trial_id.encode()) | 1
+
+
+def _passing(trials: Table) -> Table:
+    """`passing_epochs` as a mask, from each epoch's `_trial_of`."""
+    opened, edges = np.flatnonzero(trials), np.zeros(len(trials), np.int8)
+    goes_on = trials[opened[:-1]] == trials[opened[1:]]
+    edges[opened[:-1][goes_on]] += 1
+    edges[opened[1:][goes_on]] -= 1
+    return np.asarray(edges.cumsum(dtype=np.int8) > 0)
 
 
 def _has_won(epoch_entries: EpochEntries) -> bool:
@@ -77,19 +94,22 @@ class BestSetting:
     ) -> None:
         self._tolerances = tolerances
         join.columns.codes(sample_of)
-        for reading in _is_steady, _is_of_a_trial, _has_won:
+        join.columns.of(_trial_of, np.uint32)
+        for reading in _is_steady, _has_won:
             join.columns.of(reading, bool)
         self._join, self._review, self._ranking = join, review, hutch or review
         self._known: tuple[object, int | None] = None, None
         # Of a long shift, by sample: the epoch up to which a search is due, and what the last one found.
         self._wanted: dict[object, EpochEntries] = {}
         self._found: dict[object, int | None] = {}
-        # The last epoch that has won a trial, and `never_best` of those up to it. No later one changes that.
-        self._passed_over: tuple[Epoch | None, Table] = None, np.zeros(0, np.int64)
+        # The last epoch that has won a trial, and the epochs of trials up to it. No later one changes who has lost.
+        self._trials: tuple[int, list[Epoch]] = -1, []
+        self._looked_at, self._lost = Numbers(), Numbers()
 
     def newest_steady_like(self, epoch_entries: EpochEntries) -> int:
         """The newest steady epoch of the same sample, or -1."""
-        return int(self._rivals_of(epoch_entries).max(initial=-1))
+        lately = self._rivals_of(epoch_entries, max(len(self._join.entries_by_epoch) - LATELY_EPOCHS, 0))
+        return int((lately if len(lately) else self._rivals_of(epoch_entries)).max(initial=-1))
 
     def up_to(self, epoch_entries: EpochEntries) -> int | None:
         """Among this epoch and the earlier ones of its sample. For the newest of a long shift, as last found."""
@@ -112,10 +132,11 @@ class BestSetting:
             and epoch_entries.epoch.number >= self.newest_steady_like(epoch_entries)
         )
 
-    def _rivals_of(self, epoch_entries: EpochEntries) -> Table:
-        columns = self._join.columns
-        samples = columns.codes(sample_of)
-        return np.flatnonzero((samples == samples[epoch_entries.epoch.number]) & columns.of(_is_steady, bool))
+    def _rivals_of(self, epoch_entries: EpochEntries, first: int = 0) -> Table:
+        samples, steady = self._join.columns.codes(sample_of), self._join.columns.of(_is_steady, bool)
+        return first + np.flatnonzero(
+            (samples[first:] == samples[epoch_entries.epoch.number]) & steady[first:]
+        )
 
     async def keep_searching(self) -> NoReturn:
         """Carry out the searches of a long shift in short steps, and have their epochs' results renewed."""
@@ -134,21 +155,40 @@ class BestSetting:
         self._found[sample_of(epoch_entries)] = best
 
     def _search(self, epoch_entries: EpochEntries) -> Search:
-        entries_by_epoch, columns, rivals = (
-            self._join.entries_by_epoch,
-            self._join.columns,
-            self._rivals_of(epoch_entries),
+        rivals, trials = self._rivals_of(epoch_entries), self._join.columns.of(_trial_of, np.uint32)
+        rivals = rivals[rivals <= epoch_entries.epoch.number]
+        if trials.any():
+            rivals = yield from self._without_losers(
+                rivals[~_passing(trials)[rivals]], np.flatnonzero(trials)
+            )
+        return (yield from self._ranking.search_best(rivals))
+
+    def _without_losers(self, rivals: Table, of_trials: Table) -> Generator[int, None, Table]:
+        """Only the rivals that would compete are looked at, each of them once for each trial that is won."""
+        if (won := int(np.flatnonzero(self._join.columns.of(_has_won, bool)).max(initial=-1))) < 0:
+            return rivals
+        if won != self._trials[0]:
+            trials = won, (yield from self._epochs(of_trials[of_trials <= won][-TRIAL_EPOCHS:]))
+            self._trials, self._looked_at, self._lost = trials, Numbers(), Numbers()
+        (_, known), looked_at, lost, end = (
+            self._trials,
+            self._looked_at,
+            self._lost,
+            rivals.max(initial=0) + 1,
         )
-        competes = np.arange(len(entries_by_epoch)) <= epoch_entries.epoch.number
-        if len(of_trials := np.flatnonzero(columns.of(_is_of_a_trial, bool))):
-            won = int(np.flatnonzero(columns.of(_has_won, bool)).max(initial=-1))
-            if (winner := entries_by_epoch[won].epoch if won >= 0 else None) != self._passed_over[0]:
-                numbers = never_best([it.epoch for it in entries_by_epoch[: won + 1]], self._tolerances)
-                self._passed_over = winner, np.fromiter(numbers, np.int64)
-            later = entries_by_epoch[max(won, of_trials[0]) : of_trials[-1] + 1]
-            competes[self._passed_over[1]] = False
-            competes[list(passing_epochs({it.epoch.number: it.epoch.cause for it in later}))] = False
-        return self._ranking.search_best(rivals[competes[rivals]])
+        rivals = self._ranking.contenders(rivals[~lost.mask(end)[rivals]])
+        if len(new := rivals[(rivals <= won) & ~looked_at.mask(end)[rivals]]):
+            epochs = {epoch.number: epoch for epoch in (*known, *(yield from self._epochs(new)))}
+            lost |= never_best([epochs[number] for number in sorted(epochs)], self._tolerances)
+            looked_at |= set(new.tolist())
+        return np.asarray(rivals[~lost.mask(end)[rivals]])
+
+    def _epochs(self, numbers: Table) -> Generator[int, None, list[Epoch]]:
+        epochs = []
+        for number in numbers.tolist():
+            yield 0 if number in self._join.entries_by_epoch.recent else EVIDENCE_WORK
+            epochs.append(self._join.entries_by_epoch[number].epoch)
+        return epochs
 
     def so_far(self, epoch_entries: EpochEntries) -> int | None:
         """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""

@@ -196,6 +196,9 @@ class HutchReview:
         """The centre's choice, unless the hutch prefers a setting for which the centre has no figures."""
         return finish(self.search_best(among))
 
+    def contenders(self, numbers: Table) -> Table:
+        return np.union1d(self._centre.contenders(numbers), self._review.contenders(numbers))
+
     def search_best(self, among: Iterable[int]) -> Search:
         """`best` in steps."""
         among, centre, own = in_order(among), self._centre, self._review

@@ -1,0 +1,155 @@
+"""Writes the past of an old experiment, by repeating the old epochs of a young one that a real ledger has counted.
+
+A ledger counts and judges about 70 short epochs a second, so five shifts would take it an hour. This takes minutes.
+It writes the ledger's epoch store, the records of old results in the edge nodes' logs, and the epoch map. The frames of
+those epochs are in no log.
+"""
+
+import re
+from contextlib import closing
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.control.epoch_map import map_writes, page_key
+from beamloop.control.epoch_pages import EPOCHS_A_PAGE, page_of
+from beamloop.ledger.counting.all_epochs import _PLACE, _Stored
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.publishing import old_results, published
+from beamloop.ledger.publishing.published_high_water import Progress
+from beamloop.ledger.recovery.checkpointer import _Manifest
+from beamloop.model.epochs import Watermark
+from beamloop.model.results import Verdict
+from beamloop.net.database import Database, sealed
+from beamloop.net.disk import FolderDisk
+from beamloop.net.epoch_store import _HEADER, BLOCK_ROWS, CHUNK_BYTES, FILE_NAME, _Header
+from beamloop.storage.batchset import BatchSet
+from beamloop.verdicts.shift.shift_evidence import _COUNTERS, Span
+
+FIRST, PERIOD = BLOCK_ROWS, 5 * BLOCK_ROWS  # These epochs of the young experiment are repeated.
+STEP = 3200  # An age is a multiple of this: whole periods, blocks and pages.
+encode, decode = msgspec.msgpack.encode, msgspec.msgpack.decode
+
+
+def original_of(number):
+    return FIRST + number % PERIOD
+
+
+class History:
+    def __init__(self, young_folder, beamline, age):
+        """`young_folder` is that of a ledger."""
+        self._young, self._beamline, self._age = Database(FolderDisk(young_folder), FILE_NAME), beamline, age
+        self._header = decode(self._young.read(*_HEADER), type=_Header)
+        self._rows = {}  # By table and key.
+        for portion in self._young.all_rows(1 << 20):
+            for table, key, _ in portion:
+                self._rows.setdefault(table, {})[key] = None
+
+    async def write(self, ledger_folder, save_records, commit):
+        counted, rows = BatchSet(), np.zeros(self._age, old_results._ROW)
+        with closing(Database(FolderDisk(ledger_folder), FILE_NAME)) as database:
+            for first in range(0, self._age, PERIOD):
+                numbers = range(first, first + PERIOD)
+                results = [self._published(number, rows) for number in numbers]
+                for records in old_results.records_of(results):
+                    counted.add(await save_records(records))
+                database.add(sealed("results", n, encode([its])) for n, its in zip(numbers, results, strict=True))
+                database.add(row for number in numbers for row in self._rows_of(number))
+                database.commit()
+            end = Place(1, self._beamline.first_frame(self._age))
+            manifest = _Manifest(Progress(counted, end, pixels_expired=end), int(rows["included"].sum()))
+            database.add([sealed("manifest", 0, encode(manifest)), *self._other_rows(rows)])
+            database.commit()
+        for first in range(0, self._age, EPOCHS_A_PAGE):
+            epochs = [self._beamline.epoch(n, closed=True) for n in range(first, first + EPOCHS_A_PAGE)]
+            await commit({page_key(first): encode(page_of([*map(msgspec.json.encode, epochs)], epochs))})
+        mark = Watermark(1, end.frame, end.frame, 0, 0)
+        await commit(map_writes([self._beamline.epoch(self._age, closed=False)], mark))
+
+    def _read(self, table, key):
+        if self._rows[table][key] is None:
+            self._rows[table][key] = self._young.read(table, key)
+        return self._rows[table][key]
+
+    def _published(self, number, rows):
+        original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
+        (entries,) = decode(self._read("results", original))
+        result = published.decode_result(entries[published.result_key(original)])
+        frames, began_unix_s = epoch.first_frame - result.first_frame, epoch.frame_times[0][1]
+        result = replace(
+            result,
+            version=number + 1,
+            epoch=number,
+            setting=epoch.setting,
+            first_frame=epoch.first_frame,
+            end_frame=epoch.end_frame,
+            frame_times=epoch.frame_times,
+            began_unix_s=began_unix_s,
+            verdict=_moved(result.verdict, number),
+            best_epoch=None,
+        )
+        rows[number] = result.version, result.edge.coverage.included, began_unix_s * (epoch.kind == "steady")
+        windows = [
+            replace(window, first_frame=window.first_frame + frames, end_frame=window.end_frame + frames)
+            for window in published.decode_windows(entries[published.windows_key(original, 0)])
+        ]
+        return {published.result_key(number): encode(result), published.windows_key(number, 0): encode(windows)}
+
+    def _rows_of(self, number):
+        original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
+        for key in self._rows.get(pages := f"pages of {original}", ()):
+            yield sealed(f"pages of {number}", key, self._read(pages, key))
+        for table in self._tables_by_epoch():
+            if original not in self._rows[table]:
+                continue
+            value = self._read(table, original)
+            if table == "entries":
+                stored = decode(value, type=_Stored)
+                value = encode(replace(stored, entries=replace(stored.entries, epoch=epoch)))
+            elif table.endswith("spans"):
+                span, began = decode(value, type=Span), epoch.frame_times[0][1]
+                times = began, began + span.seconds
+                value = encode(replace(span, first_frame=epoch.first_frame, unix_s=times, setting=epoch.setting))
+            elif table.endswith("verdicts"):
+                value = encode(_moved(decode(value, type=Verdict), number))
+            yield sealed(table, number, value)
+
+    def _tables_by_epoch(self):
+        if not hasattr(self, "_tables"):
+            names = (name.removeprefix("set keys of ") for name in self._header.sizes if "keys of" in name)
+            self._tables = [n for n in names if n != "results" and max(self._rows.get(n, [0])) >= FIRST + PERIOD]
+        return self._tables
+
+    def _other_rows(self, result_rows):
+        """The blocks of paged columns, the few small tables, and the sets and columns."""
+        sizes, blocks = {}, self._age // BLOCK_ROWS
+        for table, rows in self._rows.items():
+            if table.startswith("blocks of"):
+                for index in range(blocks):
+                    yield sealed(table, index, self._read(table, original_of(index * BLOCK_ROWS) // BLOCK_ROWS))
+            elif re.search("^digests of|kinds$", table):
+                yield from (sealed(table, key, self._read(table, key)) for key in rows)
+        for name, (row_bytes, size) in self._header.sizes.items():
+            data = b"".join(self._read(name, key) for key in range(-(-size // CHUNK_BYTES)))
+            first, period, count = FIRST, PERIOD, self._age
+            if "blocks of" in name or "sums of" in name:
+                first, period, count = FIRST // BLOCK_ROWS, PERIOD // BLOCK_ROWS, blocks
+            if name == "column results":
+                data = result_rows.tobytes()
+            elif name == "column places":
+                data = np.array([(1, self._beamline.first_frame(n)) for n in range(count)], _PLACE).tobytes()
+            elif name.startswith("column highest version"):
+                data = np.int64(self._age).tobytes()
+            elif name.endswith("counters"):
+                data = np.array([(np.frombuffer(data, _COUNTERS)["changes"][0], count, 0)], _COUNTERS).tobytes()
+            elif size >= (first + period) * row_bytes:
+                data = data[first * row_bytes : (first + period) * row_bytes] * (count // period)
+            sizes[name] = row_bytes, len(data)
+            for key, start in enumerate(range(0, len(data), CHUNK_BYTES)):
+                yield sealed(name, key, data[start : start + CHUNK_BYTES])
+        yield sealed(*_HEADER, encode(_Header(self._header.meaning, sizes)))
+
+
+def _moved(verdict, number):
+    return verdict if verdict.against is None else replace(verdict, against=number - 2 if number >= 2 else None)
