@@ -54,7 +54,9 @@ class History:
                 results = [self._published(number, rows) for number in numbers]
                 for records in old_results.records_of(results):
                     counted.add(await save_records(records))
-                database.add(sealed("results", n, encode([its])) for n, its in zip(numbers, results, strict=True))
+                database.add(
+                    sealed("results", n, encode([its])) for n, its in zip(numbers, results, strict=True)
+                )
                 database.add(row for number in numbers for row in self._rows_of(number))
                 database.commit()
             end = Place(1, self._beamline.first_frame(self._age))
@@ -94,7 +96,10 @@ class History:
             replace(window, first_frame=window.first_frame + frames, end_frame=window.end_frame + frames)
             for window in published.decode_windows(entries[published.windows_key(original, 0)])
         ]
-        return {published.result_key(number): encode(result), published.windows_key(number, 0): encode(windows)}
+        return {
+            published.result_key(number): encode(result),
+            published.windows_key(number, 0): encode(windows),
+        }
 
     def _rows_of(self, number):
         original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
@@ -110,7 +115,9 @@ class History:
             elif table.endswith("spans"):
                 span, began = decode(value, type=Span), epoch.frame_times[0][1]
                 times = began, began + span.seconds
-                value = encode(replace(span, first_frame=epoch.first_frame, unix_s=times, setting=epoch.setting))
+                value = encode(
+                    replace(span, first_frame=epoch.first_frame, unix_s=times, setting=epoch.setting)
+                )
             elif table.endswith("verdicts"):
                 value = encode(_moved(decode(value, type=Verdict), number))
             yield sealed(table, number, value)
@@ -118,7 +125,9 @@ class History:
     def _tables_by_epoch(self):
         if not hasattr(self, "_tables"):
             names = (name.removeprefix("set keys of ") for name in self._header.sizes if "keys of" in name)
-            self._tables = [n for n in names if n != "results" and max(self._rows.get(n, [0])) >= FIRST + PERIOD]
+            self._tables = [
+                n for n in names if n != "results" and max(self._rows.get(n, [0])) >= FIRST + PERIOD
+            ]
         return self._tables
 
     def _other_rows(self, result_rows):
@@ -127,7 +136,9 @@ class History:
         for table, rows in self._rows.items():
             if table.startswith("blocks of"):
                 for index in range(blocks):
-                    yield sealed(table, index, self._read(table, original_of(index * BLOCK_ROWS) // BLOCK_ROWS))
+                    yield sealed(
+                        table, index, self._read(table, original_of(index * BLOCK_ROWS) // BLOCK_ROWS)
+                    )
             elif re.search("^digests of|kinds$", table):
                 yield from (sealed(table, key, self._read(table, key)) for key in rows)
         for name, (row_bytes, size) in self._header.sizes.items():
@@ -142,7 +153,9 @@ class History:
             elif name.startswith("column highest version"):
                 data = np.int64(self._age).tobytes()
             elif name.endswith("counters"):
-                data = np.array([(np.frombuffer(data, _COUNTERS)["changes"][0], count, 0)], _COUNTERS).tobytes()
+                data = np.array(
+                    [(np.frombuffer(data, _COUNTERS)["changes"][0], count, 0)], _COUNTERS
+                ).tobytes()
             elif size >= (first + period) * row_bytes:
                 data = data[first * row_bytes : (first + period) * row_bytes] * (count // period)
             sizes[name] = row_bytes, len(data)
@@ -152,4 +165,6 @@ class History:
 
 
 def _moved(verdict, number):
-    return verdict if verdict.against is None else replace(verdict, against=number - 2 if number >= 2 else None)
+    return (
+        verdict if verdict.against is None else replace(verdict, against=number - 2 if number >= 2 else None)
+    )

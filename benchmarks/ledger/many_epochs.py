@@ -6,8 +6,8 @@
 Two edge nodes, two ledgers, an API process and the control store are real. This program stands in for the detector, the
 agent and the centre: it saves made-up frames and outcomes on the edge nodes, and writes the epoch map. The first
 `--epochs` go by as fast as their results turn final. The shift then goes on in real time, with its moves, and is
-measured. With `--past`, so many epochs come before all that: see made_up_history.py. A folder that holds a shift already
-is carried on. The counts of a thousand epochs are checked against the truth.
+measured. With `--past`, so many epochs come before all that: see made_up_history.py. A folder that holds a shift
+already is carried on. The counts of a thousand epochs are checked against the truth.
 """
 
 import argparse
@@ -321,7 +321,9 @@ class Bench:
             for result in results:
                 original = original_of(result.epoch) if result.epoch < self._options.past else result.epoch
                 epoch = self.beamline.epoch(original, closed=True)
-                self.beamline.truth.check(replace(result, first_frame=epoch.first_frame, end_frame=epoch.end_frame))
+                self.beamline.truth.check(
+                    replace(result, first_frame=epoch.first_frame, end_frame=epoch.end_frame)
+                )
         print("the counts of 1,000 epochs are right", flush=True)
 
 

@@ -101,7 +101,6 @@ def test_the_lease_comes_to_rest_when_leading_is_what_slows_a_ledger(turn_s):
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Half a minute after a handover, the idle standby is believed again.")
 def test_the_lease_stays_at_rest_while_leading_slows_every_ledger():
     hutch = Hutch()
 
@@ -154,7 +153,9 @@ def test_a_ledger_that_is_slow_to_take_over_says_so():
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each epoch's result is renewed first.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A takeover needs over twenty turns of its loop."
+)
 def test_slow_ledgers_publish_within_two_seconds_of_the_stores_return():
     hutch = Hutch()
 

@@ -11,8 +11,8 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.epoch_pages import ChangedEpochs
-from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
@@ -70,6 +70,7 @@ class LedgerState:
         self.backlog = Backlog(host, self.following)
         self.folded_at = host.now()
         self.batches_taken = 0
+        self.is_publishing = False  # Then no fold may take long.
         self._host = host
         self._window_s = cluster.detector.resend_window_s
 
@@ -96,7 +97,9 @@ class LedgerState:
         old = [number for number in numbers if number < count and number not in known.recent]
         if old:
             versions, revised = self.join.columns.of(_indexing_version, np.int32), self.map.revised
-            yield from (epochs[n] for n in old[:-1] if n in revised and epochs[n].indexing.version > versions[n])
+            yield from (
+                epochs[n] for n in old[:-1] if n in revised and epochs[n].indexing.version > versions[n]
+            )
             yield epochs[old[-1]]  # It shows whether the map is another past's.
         unchanged = set(old)
         yield from (epochs[number] for number in numbers if number not in unchanged)
@@ -111,7 +114,7 @@ class LedgerState:
         # An expiry record may be read long before the frames that it speaks of.
         if self.following.caught_up():
             self.join.expire(self.join.expired)
-        changes = self.judge.note(self.join.fold())
+        changes = self.judge.note(self.join.fold(briefly=self.is_publishing))
         self.unsaved.update(changes)
         for number in changes:
             self.join.entries_by_epoch.make_recent(number)

@@ -44,6 +44,8 @@ from beamloop.storage.batchset import BatchSet
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
 MAX_HITS_DRAWN = 24  # In one fold into one page. Beyond it, an even choice of them is drawn.
 RECENT_WINDOWS = 10
+# Judging an epoch takes some milliseconds. So rows of the epochs before the newest few may have to wait their turn.
+NEWEST_EPOCHS, BACKLOG_EPOCHS_A_FOLD = 8, 3
 MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]
@@ -78,6 +80,10 @@ class EpochJoin:
         self._revised = False  # It has brought one since they were last taken.
         self._gap_filled = False  # It has brought an epoch for frames that it had passed.
         self._touched: set[int] = set()
+        self._backlog_end, self._backlog_taken = (
+            0,
+            set[int](),
+        )  # In this fold, of the epochs before that number.
         self._young: set[int] = set()  # The epochs that have not expired as a whole.
         self._first_awaiting_pixels = 0  # The same, for pixels.
 
@@ -233,8 +239,11 @@ class EpochJoin:
             before = epoch_entries.captured if epoch.run < place.run else place.frame - epoch.first_frame
             yield epoch_entries, min(before, epoch_entries.captured)
 
-    def fold(self) -> Changes:
-        """Fold every row that need not wait."""
+    def fold(self, *, briefly: bool = False) -> Changes:
+        """Fold every row that need not wait. `briefly` takes only a little of a backlog, unless that fills memory."""
+        is_rationed = briefly and self.unread is None and self.waiting_bytes < MAX_WAITING_BYTES // 4
+        self._backlog_end = len(self.entries_by_epoch) - NEWEST_EPOCHS if is_rationed else 0
+        self._backlog_taken = set()
         self._parcels += map(BatchGroup.of, self._arrived.values())
         self._arrived = {}
         self._expiry_records = [
@@ -312,6 +321,17 @@ class EpochJoin:
             return int(np.searchsorted(frames, following.first_frame))
         return len(frames)
 
+    def _has_its_turn(self, number: int) -> bool:
+        if number < self._backlog_end and len(self._backlog_taken) < BACKLOG_EPOCHS_A_FOLD:
+            self._backlog_taken.add(number)
+        return number >= self._backlog_end or number in self._backlog_taken
+
+    def _backlog_rows(self, run: int, frames: kernels.Places) -> int:
+        """How many of these frames lie before the newest epochs."""
+        newest = (epoch_entries.epoch for epoch_entries in self.entries_by_epoch[self._backlog_end :])
+        first = min((epoch.first_frame for epoch in newest if epoch.run == run), default=sys.maxsize)
+        return int(np.searchsorted(frames, first))
+
     def _fold_parcel(self, parcel: BatchGroup) -> None:
         if parcel.first >= self._frontier:
             return
@@ -321,6 +341,11 @@ class EpochJoin:
             if (epoch_entries := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
                 end = self._strays_end(parcel.run, frames, start)
                 self.aside.note_passed(parcel, parcel.waiting[start:end])
+                start = end
+                continue
+            if not self._has_its_turn(epoch_entries.epoch.number):
+                end = max(self._backlog_rows(parcel.run, frames), start + 1)
+                left.append(parcel.waiting[start:end])
                 start = end
                 continue
             if epoch_entries.sparse and self.pages.crowded:

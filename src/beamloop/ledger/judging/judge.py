@@ -29,7 +29,8 @@ from beamloop.verdicts.shift.knob_memory import KnobMemory
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
 LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
 MOST_AWAKE = 100
-WAKES_AT_ONCE = 2  # Each reads its epoch's pages.
+# Waking an epoch reads its pages. So many are woken at once, and more while they have few slices.
+LEAST_WAKES, MOST_WAKES, WAKE_SLICES = 2, 10, 1000
 
 
 class _Saved(msgspec.Struct, frozen=True):
@@ -167,7 +168,7 @@ class Judge:
 
         The `stuck` ones have hits that cannot be indexed for now, and must not keep later epochs resting.
         """
-        review, hits, slices, woken = self.review, 0, 0, 0
+        review, hits, slices, woken = self.review, 0, 0, list[int]()
         recent, backlog = self._first_of_verdict(), self.columns.of(_backlog, (np.int32, 2))
         sampled = [number for number in sorted(review.samples) if number < recent]
         older = takewhile(recent.__gt__, heapq.merge(sampled, review.resting))
@@ -177,10 +178,11 @@ class Judge:
                 break
             awake.add(number)
             hits, slices = hits + backlog.item(number, 0), slices + backlog.item(number, 1)
-            if number in self.retired and woken < WAKES_AT_ONCE:
+            may_wake = len(woken) < (MOST_WAKES if sum(woken) < WAKE_SLICES else LEAST_WAKES)
+            if number in self.retired and may_wake:
                 del self.retired[number]
                 self._join.touch(number)
-                woken += 1
+                woken.append(backlog.item(number, 1))
         for number in sampled:
             if number in awake or number in self.withheld or number in stuck:
                 continue

@@ -6,19 +6,17 @@ one that has led lately takes nothing. Safety never rests on this: the lease fen
 
 import logging
 import math
-from collections.abc import Callable
 
 import msgspec
 
 from beamloop.control.handover import (
     HAND_OVER_AT_S,
     LAGGING_S,
-    PATIENT_FOR_S,
     PATIENT_HAND_OVER_AT_S,
-    Fitness,
 )
 from beamloop.control.lease import Holder
 from beamloop.control.store import Store
+from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published import HEAD_KEY, Head
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.net.host import Host
@@ -31,22 +29,24 @@ LOOKS_TO_BE_SURE = (
 
 
 class LeaderWatch:
-    def __init__(
-        self, host: Host, store: Store, high_water: PublishedHighWater, fitness: Callable[[], Fitness]
-    ) -> None:
-        self._host, self._store, self._high_water, self._fitness = host, store, high_water, fitness
-        self._led_at = -math.inf
+    def __init__(self, host: Host, store: Store, high_water: PublishedHighWater, peers: LedgerPeers) -> None:
+        self._host, self._store, self._high_water, self._peers = host, store, high_water, peers
         self._version = -1
         self._heard_at = self._heard_before_at = math.inf  # Of the newest commit, and of the one before it.
         self._looks = 0
 
     def note_leading(self) -> None:
         """This ledger's tenure has just ended."""
-        self._led_at, self._heard_at, self._heard_before_at = self._host.now(), math.inf, math.inf
+        self._heard_at = self._heard_before_at = math.inf
+        self._peers.note_deposed()
 
     async def is_failing(self, holder: Holder) -> bool:
         """For `lease.lead`. Raises `Unreachable` if the store does not answer."""
         age_s = self._avoidable_age_s(holder)
+        if age_s > HAND_OVER_AT_S:
+            self._peers.note_late_results()
+        if self._peers.has_been_slow:
+            age_s = 0.0
         self._looks = self._looks + 1 if age_s > HAND_OVER_AT_S else 0
         if self._looks < LOOKS_TO_BE_SURE or age_s <= PATIENT_HAND_OVER_AT_S:
             return False
@@ -64,9 +64,9 @@ class LeaderWatch:
         high_water, now = self._high_water, self._host.now()
         if high_water.version != self._version:
             self._version, self._heard_before_at, self._heard_at = high_water.version, self._heard_at, now
-        if high_water.progress.term != holder.term or now < self._led_at + PATIENT_FOR_S:
+        if high_water.progress.term != holder.term:
             return 0.0
-        result, own = high_water.result(high_water.newest_epoch), self._fitness()
+        result, own = high_water.result(high_water.newest_epoch), self._peers.fitness()
         if result is None or not own.sight or own.age_s > LAGGING_S:
             return 0.0
         return result.edge.age_s + now - self._heard_before_at  # Viewers count from the commit before it.

@@ -13,6 +13,7 @@ from typing import NoReturn
 import msgspec
 
 from beamloop.control import epoch_map
+from beamloop.control.handover import LAGGING_S
 from beamloop.control.lease import Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
@@ -40,7 +41,7 @@ RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
-UNREAD_AT_ONCE = 100  # Results of unread epochs that are renewed without a pause.
+RENEWED_AT_ONCE, UNREAD_WORK = 40, 0.4  # Results without a pause. That of an unread epoch counts for less.
 HEARD_WITHIN_S = 0.2  # A watch brings a commit within this time, or all results are read instead.
 GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
 SLOW_TAKEOVER_S = 2.0
@@ -60,7 +61,7 @@ class LedgerLeader:
         edge_log: LogClient,
     ) -> None:
         self.active = False  # It holds the lease, and has caught up.
-        self.watch = LeaderWatch(host, store, high_water, rivals.fitness)  # For the time between its tenures.
+        self.watch = LeaderWatch(host, store, high_water, rivals)  # For the time between its tenures.
         self.single_copies = SingleCopies(host, ledger_state, edge_log)  # It runs between tenures too.
         self._taking_over_since = math.inf
         self._rivals = rivals
@@ -104,7 +105,7 @@ class LedgerLeader:
             if restored:
                 await self._renew_results(recalled)
                 await self._repair(lease)
-            self.active = True
+            self.active = self._ledger_state.is_publishing = True
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
@@ -118,7 +119,8 @@ class LedgerLeader:
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
         finally:
-            self.active, self._ledger_state.on_change, self._taking_over_since = False, None, math.inf
+            self.active = self._ledger_state.is_publishing = False
+            self._ledger_state.on_change, self._taking_over_since = None, math.inf
 
     async def _succeed(self, lease: Lease) -> published.Head | None:
         """Wait until all that was published before is included here. The predecessor is fenced by now.
@@ -209,20 +211,20 @@ class LedgerLeader:
 
     async def _renew_results(self, recalled: set[int]) -> None:
         """The high-water mark has every final result that was ever shown of the `recalled` epochs."""
-        ledger_state = self._ledger_state
+        ledger_state, work = self._ledger_state, float(RENEWED_AT_ONCE)
         for epoch_entries in ledger_state.join.entries_by_epoch.recent_from():
-            if epoch_entries.epoch.number % UNREAD_AT_ONCE and ledger_state.join.is_unread(
-                epoch_entries.epoch.number
+            is_unread = ledger_state.join.is_unread(number := epoch_entries.epoch.number)
+            if (work := work + (UNREAD_WORK if is_unread else 1)) >= RENEWED_AT_ONCE:
+                work = 0
+                await asyncio.sleep(0)
+                # The map may grow an epoch during any wait, and only a fold tells the review.
+                ledger_state.fold()
+            while not ledger_state.join.is_unread(number) and not ledger_state.judge.review.is_current(
+                number
             ):
-                self._publisher.renew(epoch_entries, recalled=epoch_entries.epoch.number in recalled)
-                continue
-            await asyncio.sleep(0)
-            # The map may grow an epoch during any wait, and only a fold tells the review.
-            ledger_state.fold()
-            while not ledger_state.judge.review.is_current(epoch_entries.epoch.number):
                 await asyncio.sleep(RETRY_S)
                 ledger_state.fold()
-            self._publisher.renew(epoch_entries, recalled=epoch_entries.epoch.number in recalled)
+            self._publisher.renew(epoch_entries, recalled=number in recalled)
 
     async def _repair(self, lease: Lease) -> None:
         while self._high_water.unwritten:
@@ -265,6 +267,8 @@ class LedgerLeader:
                 await self._outlast(lease)
                 continue
             self._publisher.committed(writes)
+            if ledger_state.age_s(epochs - 1) > LAGGING_S:
+                self._rivals.note_late_results()
             saver.note_commit(self._high_water.values, writes)
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):

@@ -4,13 +4,15 @@ from collections.abc import Callable, Sequence, Sized
 
 import msgspec
 
-from beamloop.control.handover import Fitness, Handover
+from beamloop.control.handover import PATIENT_FOR_S, Fitness, Handover
 from beamloop.control.store import Update
 from beamloop.control.store.protocol import ENTRIES
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.net.calls import Answer, Router
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
+
+LONGEST_PATIENCE_S = 600.0  # One ledger may have recovered meanwhile, and only leading shows that.
 
 
 class AskFloor(Message, frozen=True):
@@ -36,6 +38,7 @@ class LedgerPeers(Handover):
         super().__init__(host, addresses, fitness, edge_nodes)
         self._high_water = high_water
         self.fitness = fitness
+        self._slow_since = host.now()
 
     def register(self, router: Router) -> None:
         async def high_water(_: AskFloor, __: memoryview) -> Answer:
@@ -43,6 +46,21 @@ class LedgerPeers(Handover):
 
         super().register(router)
         router.call(AskFloor, high_water)
+
+    @property
+    def has_been_slow(self) -> bool:
+        """Whether this ledger has lately lost the lease for being late. Then it is no better a choice than another."""
+        return self._host.now() < self._may_lag_until
+
+    def note_deposed(self) -> None:
+        self._may_lag_until = self._host.now() + PATIENT_FOR_S
+
+    def note_late_results(self) -> None:
+        """Whoever leads is late. So if this ledger was too, the cause may not have gone."""
+        if not self.has_been_slow:
+            self._slow_since = self._host.now()
+        elif self._host.now() < self._slow_since + LONGEST_PATIENCE_S:
+            self._may_lag_until = self._host.now() + PATIENT_FOR_S
 
     async def hear_high_waters(self) -> None:
         for packet in await self._ask(AskFloor(), FloorEntries):
