@@ -6,7 +6,7 @@ from functools import cache
 import numpy as np
 from scipy.signal import lfilter
 
-from beamloop.edge.sending.send_order import PERIOD_S
+from beamloop.edge.sending.periods import PERIOD_S
 
 STEP_S = 0.005
 MAX_HIT_PROB = 0.98
