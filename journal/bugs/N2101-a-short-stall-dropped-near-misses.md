@@ -1,6 +1,6 @@
 # N2101: a burst or a short stall dropped near misses
 
-**State.** Fixed in part.
+**State.** Fixed.
 
 **Rank.** 2. It needs a wrong threshold or mask too.
 
@@ -20,11 +20,15 @@ The load of the machine varied between the runs, so these may overstate the gain
 
 **Cause.** Near misses gave way as soon as one frame had waited 0.4 s, or one record 1 s. That holds for most of the backlog of any stall.
 
-**Fix.** They now give way only if such a queue goes on growing, or its oldest block has used up half of its time, or the lane's memory is nearly full.
-Simply waiting longer was not tried: in a true overload, a gateway with little memory would then have shed hits first.
+**First fix.** They gave way only if such a queue went on growing, or its oldest block had used up half of its time, or the lane's memory was nearly full.
+That still lost the near misses of frames that had waited for half of the window, and of those that a node reduced while its second copies waited for the network.
 
-**What is left.** Frames that have waited for half of the resend window still lose their near misses. So do those that a node reduces while its second copies wait for the network.
+**Fix.** One forecast replaces the rules of growth and of half the window: near misses give way only if, at the present pace, some waiting block would outlast its window.
+A narrow network is no reason any more, since first copies are kept on the node's disk, whose second half is reserved for hits. A sender that bounds its own memory
+says that it is short by calling `release` or `shed`.
 
-**Test.** `test_near_misses_are_kept_while_the_backlog_of_a_stall_is_worked_off` and its two neighbours in `tests/edge/test_near_misses.py`.
+**Test.** In `tests/edge/test_near_misses.py`: `test_crystals_that_wait_for_most_of_the_window_keep_their_pixels`,
+`test_near_misses_are_kept_while_second_copies_wait_for_the_network`, and three tests of the forecast. The table above was not measured again.
 
-**Cost.** In an overload, the queue gets a quarter longer before near misses give way.
+**Cost.** A lane that near misses alone overload falls up to 4 s behind before they give way, where it was 0.5 s. Results stay fresh meanwhile, on the openings of the periods.
+On a narrow network, near misses delay the second copies of hits.

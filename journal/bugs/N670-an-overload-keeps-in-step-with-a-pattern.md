@@ -1,6 +1,6 @@
 # N670: an overload can keep in step with a pattern
 
-**State.** Open.
+**State.** Fixed in part: a pattern is in step for 33 s at most, and no longer for ever.
 
 **Found by.** A model, while it designed [the order of an overload](../overload.md).
 
@@ -21,6 +21,15 @@ So in a surge of 30 s they only move the bias to more rates. Over 120 s, random 
 
 A third was calculated later, for 2,600 rates: one period in four, at random, is 0.1 s shorter, which trains at 10 Hz do not notice (0.98). In 30 s it leaves 1.2% of rates with a place that is never kept,
 and 9.4% with one under half its share. At 2.764 Hz itself the least share is still 0.19. The 83 stretches of such a surge are too few for any of these schedules to be even at all rates.
+
+Three more were built with [the redesign of sending](../sending.md):
+
+| The periods | What happened |
+|---|---|
+| 0.3618 or 0.4618 s, at random | It passed the test below. But a gateway at twice its capacity gave results up to 1.07 s old, and so stale ones |
+| 0.3618 or 0.2618 s, at random | At ten times the capacity, results were fresh for 76 to 87% of the time |
+| Eight lengths, for 21 periods each | It passed the test below. But the parts of a train of 10 Hz were kept 60 times each with a spread of 13, against a limit of 6 |
+| **Eight lengths, for 89 periods each** | The other tests pass. No pattern is starved over 250 s, but the test below, which lasts 12 s, still fails |
 
 A full cure is for the sender to declare its pattern.
 

@@ -1,6 +1,7 @@
 """Lent pixels are never hashed, and come back exactly once, however their block ends."""
 
 import asyncio
+from functools import partial
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from beamloop.edge import reduce_block
 from beamloop.edge.loans import FrameRing, Loan
 from beamloop.errors import InputError
+from tests.edge.overload import Overload
 from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
 
 
@@ -100,3 +102,22 @@ def test_a_loan_that_is_refused_comes_back_and_none_is_taken_twice(detector):
 
     play(detector, story)
     assert returned == ["refused", "taken"]
+
+
+class FromRings(Overload):
+    """Each lane's ring holds a third of a second."""
+
+    def _at_first_frame(self):
+        for lane in self.lanes:
+            lane.offer = partial(self._offer, lane.offer, lane.ring(480, (16, 16), np.uint16))
+
+    def _offer(self, offer, ring, run, info, _):
+        if loan := ring.lend(len(info)):
+            offer(run, info, loan)
+
+
+def test_a_full_ring_gives_up_the_least_useful_frames_so_that_results_stay_fresh():
+    run = FromRings("lanes", lambda t: 1 / 4 if t < 4 else 2, 4, block_frames=8)
+    assert (run.ages_s() < 1).mean() >= 0.99
+    assert run.saved_share(1, 4) * 4 > 0.9
+    assert not (run.reduced & run.lost).any()
