@@ -41,6 +41,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Several processes for the pixels of one machine](logs-on-a-machine.md)
 - [When a lane sends a frame again, and what credit is for](lane-credit.md)
 - [Overload costs frames, not freshness](overload.md)
+- [The redesign of sending](sending.md)
 - [Rows go ahead of their pixels](rows-ahead.md)
 
 ## Detectors and counters

@@ -24,13 +24,13 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | fixed |
 | [N611](N611-reused-buffer-outside-the-sample.md) | 2 | fixed |
 | N612 | S | open |
-| [N613](N613-overloaded-lanes-save-less.md) | 2 | open |
+| [N613](N613-overloaded-lanes-save-less.md) | 2 | fixed |
 | N614 | S | open |
 | [N615](N615-the-fault-matrix-failed-on-a-busy-host.md) | 2 | open |
 | [N616](N616-rows-waited-behind-pixels.md) | 2 | open |
 | [N617](N617-slow-disks-at-a-surges-start.md) | 2 | fixed |
 | N618 | S | open |
-| [N619](N619-stale-when-lanes-share-a-machine.md) | 3 | open |
+| [N619](N619-stale-when-lanes-share-a-machine.md) | 3 | fixed |
 | [N620](N620-blocks-were-stored-several-times.md) | 2 | fixed |
 | [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | open |
 | [N622](N622-good-block-taken-for-deadly.md) | 3 | open |
@@ -431,11 +431,12 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2015](N2015-a-lost-frame-was-called-damage.md) | 2 | fixed |
 | [N2016](N2016-empty-frames-counted-as-blanks.md) | 3 | fixed |
 | [N2017](N2017-a-sparse-file-was-blamed-on-its-mask.md) | 3 | fixed |
+| [N2018](N2018-hashes-cost-most-of-a-machines-rate.md) | 2 | fixed |
 | [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | open |
-| [N2101](N2101-a-short-stall-dropped-near-misses.md) | 2 | open |
+| [N2101](N2101-a-short-stall-dropped-near-misses.md) | 2 | fixed |
 | [N2102](N2102-near-misses-of-a-lower-energy-spoilt-hit-rates.md) | 2 | fixed |
 | [N2103](N2103-near-misses-in-the-sample-of-blanks.md) | 2 | fixed |
-| [N2104](N2104-cut-off-lane-lost-two-raw-blocks.md) | 2 | open |
+| [N2104](N2104-cut-off-lane-lost-two-raw-blocks.md) | 2 | fixed |
 | [N2121](N2121-a-late-halt-in-an-upgrade.md) | 3 | open |
 | N2122 | 3 | open |
 | N2123 | 3 | open |
