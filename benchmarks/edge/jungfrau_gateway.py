@@ -88,13 +88,13 @@ async def measure(path, addresses, modules, places, options):
             while not (counts := await asyncio.to_thread(counted, cluster)):
                 await asyncio.sleep(0.5)
         with connect(f"http://{cluster.nodes('api')[0].address}") as client:
-            steady = sum(
-                result.edge.coverage.captured for result in client.epochs() if result.kind == "steady"
-            )
+            results = client.epochs()
+        steady = sum(result.edge.coverage.captured for result in results if result.kind == "steady")
         if supervisor.crashes:
             raise SystemExit(f"processes crashed: {supervisor.crashes}")
     print("With the warm-up, the results count {} of {} frames and {} hits, with {} indexed.".format(*counts))
     print(f"{steady} of those frames lie in steady epochs.")
+    print(*{warning[:80] for result in results for warning in result.warnings}, sep="\n")
     return seconds, cpu
 
 

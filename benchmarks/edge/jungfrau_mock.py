@@ -23,6 +23,7 @@ from tests.adapters.sls import END, Detector
 
 N_BLANKS = N_HITS = 32
 HIGH_WATER_MARK = 1000
+_LEAST_WAIT_S = 0.002  # Waking up for each frame would cost more than sending it.
 _GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x00" + b"NULL".ljust(52, b"\0")
 _READY = b"\x04\x19\x05READY\x0bSocket-Type\0\0\0\x03PUB"
 _SOME_NUMBER, _SOME_INDEX, _SOME_TICKS = 111111111, 222222222, 333333333
@@ -112,7 +113,7 @@ def be_port(detector, port, address, words, orders):
         first, began, rate_hz, places = orders.recv()
         for index, place in enumerate(places.tolist()):
             if (behind_s := time.monotonic() - began - index / rate_hz) < 0:
-                wait(began + index / rate_hz)
+                wait(max(began + index / rate_hz, time.monotonic() + _LEAST_WAIT_S))
             elif behind_s > HIGH_WATER_MARK / rate_hz and index < len(places) - 1:
                 continue
             header = form % {

@@ -77,7 +77,7 @@ class Hutch(Beamline):
             self.ring.claim, self.ring.clear_at[:] = lambda place: True, math.inf
             self.ports = [PortReader(self.ring, port, pipes[port].extend, host.now) for port in PORTS]
             coordinator = Coordinator(host, self.ring, [partial(emptied, pipe) for pipe in pipes])
-            sources = [RingSource(host, self.ring, lane, coordinator.answer).fetch for lane in range(2)]
+            sources = [RingSource(self.ring, lane, coordinator.answer).fetch for lane in range(2)]
             async with serving.alongside(coordinator.run(), *self.further_jobs(host, coordinator)):
                 await serving.run(host, self.cluster, sources, None, hang_up=coordinator.hang_up)
 

@@ -4,6 +4,7 @@ import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 import numpy.typing as npt
 
 from beamloop.edge.protocol import CompressedFrame
@@ -11,7 +12,20 @@ from beamloop.errors import InputError
 from beamloop.model.header import DetectorHeader
 from beamloop.model.records import NO_TAG
 
-Pixels = CompressedFrame | npt.NDArray[Any]
+
+class Unassembled(NamedTuple):
+    """A frame whose parts lie apart. One of the lane's threads puts them together, just before it reduces them."""
+
+    shape: tuple[int, int]
+    dtype: np.dtype[Any]
+    assemble: Callable[[], npt.NDArray[Any]]
+
+    @property
+    def nbytes(self) -> int:
+        return math.prod(self.shape) * self.dtype.itemsize
+
+
+Pixels = CompressedFrame | Unassembled | npt.NDArray[Any]
 
 
 class Start(NamedTuple):

@@ -11,6 +11,7 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, groupby
 from typing import Any, NamedTuple, NoReturn
 
@@ -18,7 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.adapters.gateway.lateness import UNKNOWN_DELAY_S
-from beamloop.adapters.gateway.messages import End, Fetch, Image, Parsed, Pixels, Start
+from beamloop.adapters.gateway.messages import End, Fetch, Image, Parsed, Pixels, Start, Unassembled
 from beamloop.adapters.gateway.overload import Overload
 from beamloop.adapters.gateway.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.adapters.gateway.socket_queue import SocketQueue
@@ -303,7 +304,7 @@ class Receiver:
             self._lane.offer(
                 run,
                 info,
-                Loan(frames),
+                Loan(partial(_assembled, frames) if Unassembled in map(type, frames) else frames),
                 tags=tags if min(tags) < NO_TAG else None,
                 jungfrau_settings=tuple(settings),
                 taken_after=block.taken_after,
@@ -386,6 +387,10 @@ def _limited(pixels: Any, saturation: float) -> Pixels:
         return pixels._replace(saturation=saturation)
     flag = np.nan if pixels.dtype.kind == "f" else np.iinfo(pixels.dtype).max
     return np.where(pixels > saturation, flag, pixels) if saturation < math.inf else pixels
+
+
+def _assembled(frames: list[Any]) -> list[Any]:
+    return [frame.assemble() if isinstance(frame, Unassembled) else frame for frame in frames]
 
 
 def _size(image: Image) -> int:

@@ -24,7 +24,7 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 _ACQUISITION_FILE = "acquisition-1.msgpack"  # The number is the format's version.
-_TICK_S, _BATCH_FRAMES = 0.008, 16  # Each batch has a cost, whatever it holds.
+_TICK_S, _BATCH_FRAMES = 0.008, 64  # Each batch has a cost, whatever it holds.
 _ANSWER_WITHIN_S = 0.02  # The counter takes a lane that it does not hear from to be held up.
 _CLEAR_WITHIN_S = 0.15
 

@@ -8,12 +8,10 @@ from functools import partial
 import msgspec
 
 from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
-from beamloop.adapters.sls.ring import Ring, lie_together
+from beamloop.adapters.sls.ring import Ring
 from beamloop.errors import InputError
-from beamloop.net.host import Host
 from beamloop.net.wire import Message
 from beamloop.science.jungfrau_settings import CELL_SHIFT
-from beamloop.science.reduction.photons import Array
 
 
 class Began(msgspec.Struct, tag=True, array_like=True):
@@ -63,28 +61,16 @@ class FrameBatch(Message, frozen=True):
 class RingSource:
     """One lane's source. `take` asks the coordinator."""
 
-    def __init__(
-        self, host: Host, ring: Ring, lane: int, take: Callable[[TakeFrames], Awaitable[FrameBatch]]
-    ) -> None:
-        self._host, self._ring, self._lane, self._take = host, ring, lane, take
+    def __init__(self, ring: Ring, lane: int, take: Callable[[TakeFrames], Awaitable[FrameBatch]]) -> None:
+        self._ring, self._lane, self._take = ring, lane, take
         self._loans = itertools.count()
         self._tickets: dict[int, int] = {}  # By loan, for each frame that is in use.
 
     async def fetch(self) -> list[Parsed]:
         batch = await self._take(TakeFrames(self._lane, list(set(self._tickets.values()))))
-        slots = [
-            message.slots for message in batch.messages if isinstance(message, RingFrame) and message.slots
-        ]
-        if all(map(lie_together, slots)):
-            frames = self._frames(slots)
-        else:
-            frames = await self._host.compute(self._frames, slots)
-        return [self._parsed(message, batch.ticket, frames) for message in batch.messages]
+        return [self._parsed(message, batch.ticket) for message in batch.messages]
 
-    def _frames(self, slots: list[tuple[int, ...]]) -> list[Array]:
-        return list(map(self._ring.frame, slots))
-
-    def _parsed(self, message: Handed, ticket: int, frames: list[Array]) -> Parsed:
+    def _parsed(self, message: Handed, ticket: int) -> Parsed:
         match message:
             case Began(key):
                 return Start(key)
@@ -96,7 +82,7 @@ class RingSource:
             message.key,
             message.number,
             message.time_s,
-            frames.pop(0) if message.slots else InputError(message.why_lost),
+            self._ring.frame(message.slots) if message.slots else InputError(message.why_lost),
             published_after=message.published_after,
             warnings=message.warnings,
             jungfrau_settings=message.settings,

@@ -50,7 +50,7 @@ async def _live(task: LaneTask) -> None:
 
     @contextmanager
     def open_group(report: Report) -> Iterator[Group]:
-        sources = [RingSource(host, ring, lane, take).fetch for lane in range(*task.lanes)]
+        sources = [RingSource(ring, lane, take).fetch for lane in range(*task.lanes)]
         yield LocalGroup(host, cluster, task.lanes[0], sources, report, task.shares, lambda: None)
 
     threading.Thread(target=ring.map_usual_slots, daemon=True).start()

@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 
 DEFAULT_PORT = 30001
 _RING_SHARE = 0.75  # Of the buffer. The rest is for the records that are not saved yet.
-_USUAL_S, _LEAST_USUAL_SLOTS, _LEAST_SLOTS = 0.3, 32, 4
+_USUAL_S, _LEAST_USUAL_SLOTS, _LEAST_SLOTS = 2.0, 32, 4
 _PIPE_BYTES = 1 << 18  # A port waits once the coordinator has not read its last 1,700 reports.
 _LOOK_EVERY_S = 0.02
 

@@ -28,6 +28,7 @@ from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 log = logging.getLogger(__name__)
 
 _REDIAL_S = 0.05
+_WAKE_BYTES = 1 << 20
 _NOWHERE = memoryview(bytearray())
 
 
@@ -123,7 +124,7 @@ async def _read_for_ever(task: PortTask) -> NoReturn:
     threading.Thread(target=ring.map_usual_slots, args=[task.port], daemon=True).start()
     while True:
         try:
-            with closing(Subscriber(task.address)) as subscriber:
+            with closing(Subscriber(task.address, _WAKE_BYTES)) as subscriber:
                 ring.clear_at[task.port] = subscriber.clear_at
                 subscriber.subscribe()
                 while True:

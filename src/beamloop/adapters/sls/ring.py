@@ -15,10 +15,12 @@ import fcntl
 import mmap
 import os
 from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
 
+from beamloop.adapters.gateway.messages import Unassembled
 from beamloop.science.lost_packets import MISSING, PACKET_COLUMNS
 from beamloop.science.reduction.photons import Array
 
@@ -93,10 +95,13 @@ class Ring:
         slot = int(lent.argmin())
         return NO_ROOM if lent[slot] else slot
 
-    def frame(self, slots: Sequence[int]) -> Array:
-        """The frame whose parts lie in these slots, by place. It is a copy unless they all lie in one."""
-        if lie_together(slots):
+    def frame(self, slots: Sequence[int]) -> "Array | Unassembled":
+        """The frame whose parts lie in these slots, by place."""
+        if slots.count(slots[0]) == len(slots):
             return np.reshape(self.cells[slots[0]], self.layout.frame_shape)
+        return Unassembled(self.layout.frame_shape, self.cells.dtype, partial(self._assembled, slots))
+
+    def _assembled(self, slots: Sequence[int]) -> Array:
         parts = np.empty(self.cells.shape[1:], np.uint16)
         for place, slot in enumerate(slots):
             parts[place] = self.cells[slot, place] if slot >= 0 else MISSING
@@ -109,7 +114,3 @@ class Ring:
                 (slot, _MADV_POPULATE_READ) if place is None else (slot[place], _MADV_POPULATE_WRITE)
             )
             _LIBC.madvise(ctypes.c_void_p(pixels.ctypes.data), ctypes.c_size_t(pixels.nbytes), advice)
-
-
-def lie_together(slots: Sequence[int]) -> bool:
-    return slots.count(slots[0]) == len(slots)

@@ -27,9 +27,14 @@ _LONGEST_TEXT_BYTES = 1 << 20
 
 
 class Subscriber:
-    """One connection. Every method raises `OSError` once that is lost."""
+    """One connection. Every method raises `OSError` once that is lost.
 
-    def __init__(self, address: str) -> None:
+    A reader that waits is woken by `wake_bytes`, or else after a moment. To be woken by each TCP segment would cost
+    more than to copy it.
+    """
+
+    def __init__(self, address: str, wake_bytes: int = 1) -> None:
+        self._wake_bytes = wake_bytes
         self.more = False  # The message has a further part.
         self._socket = socket.create_connection(split_address(address), _CONNECT_WITHIN_S)
         self._ahead = b""
@@ -52,6 +57,7 @@ class Subscriber:
         """Whether the next message has begun to arrive. It waits for a moment at most."""
         if not self._awaits_pong and (now := time.monotonic()) >= self._pinged_at + _PING_EVERY_S:
             self._pinged_at, self._awaits_pong = now, True
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
             self._socket.sendall(_PING)
         if not self._read_ahead():
             return False
@@ -112,6 +118,7 @@ class Subscriber:
             if is_empty and self._was_empty:
                 self.clear_at = self._pinged_at
             self._awaits_pong, self._was_empty = False, is_empty
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, self._wake_bytes)
 
     def _next_part(self) -> int:
         """Returns its size. Commands may come between the parts of a message."""
