@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from beamloop.adapters.sls.dead_modules import keep_steering
 from beamloop.control.steering import Steering
-from beamloop.edge.lane import Lane
 from beamloop.edge.sending.lane_reducer import LaneReducer
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.model.commands import Command
@@ -73,7 +72,7 @@ def test_frames_that_wait_while_the_calibration_is_steered_away_get_no_wrong_pho
         acquiring = asyncio.create_task(hutch.acquire_in("usual", 140))
         await asyncio.sleep(0.8)
         with monkeypatch.context() as busy:  # The gateway's threads take nothing, and it hears late.
-            busy.setattr(Lane, "_take_to_reduce", lambda _: [])
+            busy.setattr(Outbox, "take_to_reduce", lambda *_: None)
             busy.setattr(
                 LaneReducer, "hear", lambda *news: asyncio.get_running_loop().call_later(0.2, hear, *news)
             )
