@@ -6,7 +6,7 @@ It has a move's epoch as soon as that move has settled. It needs no ledger, and 
 import msgspec
 
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
-from beamloop.control.epoch_map import WATERMARK_KEY, epoch_key
+from beamloop.control.epoch_map import WATERMARK_KEY, epochs_among, keys_of_epochs
 from beamloop.control.old_reasons import coded_epoch
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch, Watermark
@@ -32,9 +32,9 @@ class AgentRecord:
         while True:
             kept = self.epochs[:-1]  # The last one may have been open.
             first = self._first + len(kept)
-            keys = [epoch_key(number) for number in range(first, first + EPOCHS_A_READ)]
-            entries = await self._store.read(keys=[HEAD_KEY, WATERMARK_KEY, *keys])
-            found = [msgspec.json.decode(entries[key], type=Epoch) for key in keys if key in entries]
+            numbers = range(first, first + EPOCHS_A_READ)
+            entries = await self._store.read(keys=[HEAD_KEY, WATERMARK_KEY, *keys_of_epochs(numbers)])
+            found = epochs_among(entries, numbers)
             self.epochs = kept + [coded_epoch(epoch) for epoch in found]
             if len(found) < EPOCHS_A_READ:
                 break
