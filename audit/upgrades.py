@@ -41,7 +41,7 @@ PATCHES = [
     ("control/agent/state.py", "class AgentState(msgspec.Struct):\n", "{}    later_note: int = 0\n"),
     (
         "control/agent/agent_leader.py",
-        "    head.make_readable()\n",
+        "    make_readable(head)\n",
         "{}    head.later_note = head.later_note or term\n",
     ),
     ("control/agent_node.py", '"commands_total":', '"later_note": tenure.sequencer.head.later_note, {}'),

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.agent.state import PermittedCounter
 from beamloop.control.agent_node import Agent
 from beamloop.control.instrument import MAX_UNCOUNTED_SERIES
 from beamloop.control.lease import holder_in
@@ -73,14 +74,16 @@ def test_a_backup_with_runs_that_an_upgrade_has_left_out_uses_no_run_again(monke
     site = Site()
     site.cluster = replace(site.cluster, node=tuple(map(site.cluster.named, HUTCH)))
 
+    def permit_as_release_0_5_did(head, next_run):
+        head.counter = PermittedCounter("a counter", next_run)
+
     async def story():
         with monkeypatch.context() as older:
-            older.setattr("beamloop.control.log.watermarks.RunReplica", lambda *_: None)
+            older.setattr("beamloop.control.agent.agent_leader.end_permit", permit_as_release_0_5_did)
             site.up(*HUTCH), site.arm()
             await asyncio.sleep(4)
-        for name in EDGES:
-            site.world.kill(name), site.up(name)
-            await asyncio.sleep(1)
+        for agent in site.cluster.nodes("agent"):
+            site.world.kill(agent.name), site.up(agent.name)
         await asyncio.sleep(5)
         backup, runs = backup_of(site), []
         for _ in range(2):

@@ -8,9 +8,9 @@ import pytest
 
 from beamloop.config.cluster import Node
 from beamloop.control.instrument import Series
-from beamloop.control.log.run_register import KnownClaim, RunRegister, RunReplica, TellClaim
+from beamloop.control.log.run_register import RunRegister, RunReplica
 from beamloop.errors import Unreachable
-from beamloop.net.calls import Caller, Router
+from beamloop.net.calls import Router
 from beamloop.sim.virtual.world import World
 
 EDGES = [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(4)]
@@ -104,14 +104,6 @@ def test_no_run_is_shared_through_cuts_and_power_losses(seed):
         assert len(series_by_run) > 15
 
     tell(story, seed)
-
-
-def test_an_agent_of_the_last_release_is_sent_to_the_control_log_for_claims():
-    async def story(world, *_):
-        answer = await Caller(world.host("agent"), "edge0:1").call(TellClaim(), KnownClaim, timeout_s=1)
-        assert (answer.name, answer.vouches) == ("edge0", False)
-
-    tell(story)
 
 
 @pytest.mark.parametrize("rack", [EDGES[:2], EDGES[2:]], ids=["first", "second"])

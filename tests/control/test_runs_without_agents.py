@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.agent.counter import forgotten_series
-from beamloop.control.instrument import MAX_SERIES, ReadCounter
+from beamloop.control.instrument import MAX_SERIES
 from beamloop.sim.virtual.world import VirtualHost
 from beamloop.storage.client import LogClient
 from tests.control.bench import Bench, Instrument
@@ -366,47 +366,6 @@ def test_a_late_series_raises_the_format_only_once_every_node_has_answered():
         assert not bench.map.locate(runs[0], 0)
         bench.world.start("edge2")
         await until_in_transitions(bench, runs)
-
-    bench.run(story)
-
-
-def read_as_the_last_release(patch, *, permits=True):
-    patch.setattr(
-        "beamloop.control.agent.agent_leader.ReadCounter",
-        lambda current, *_, permit=None: ReadCounter(
-            current, **{"permit": permit} if permit and permits else {}
-        ),
-    )
-
-
-@pytest.mark.parametrize(("permits", "wanted"), [(False, None), (True, 2)])
-def test_the_run_of_a_series_in_an_outage_of_an_agent_of_the_last_release(permits, wanted, monkeypatch):
-    read_as_the_last_release(monkeypatch, permits=permits)
-    bench = Bench()
-
-    async def story():
-        await take_away(bench, AWAY[1])
-        await arm(bench, each_s=3)
-        assert bench.instrument.armings[-1].run == wanted
-
-    bench.run(story)
-
-
-def test_a_counter_that_is_upgraded_in_an_outage_uses_no_run_of_its_permit_again(monkeypatch):
-    read_as_the_last_release(monkeypatch)
-    bench = Bench()
-    bench.check = lambda: None  # The store stays away.
-
-    async def story():
-        await asyncio.sleep(2)
-        bench.world.kill("agent0"), bench.world.kill("agent1")
-        await arm(bench, each_s=3)
-        series = bench.instrument.series
-        bench.instrument.series = lambda: series()[2:]
-        bench.world.kill("instrument"), bench.world.start("instrument")
-        await arm(bench, each_s=3)
-        _, by_permit, by_register = (it.run for it in bench.instrument.armings)
-        assert 2 == by_permit < by_register
 
     bench.run(story)
 

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.state import AgentState
+from beamloop.control.agent.state import AgentState, decode_head
 from beamloop.control.epics.record import Record
 from tests.control import test_unfenced
 from tests.control.bench import Bench
@@ -189,7 +189,7 @@ def test_an_agents_state_with_the_watched_targets_of_release_0_4_0_is_read():
 
 @pytest.mark.parametrize(("successor", "blockers"), [("agent1", ("agent0",)), ("agent0", ())])
 def test_a_block_that_release_0_4_0_stored_holds_for_other_agents(bench, successor, blockers):
-    head = msgspec.json.decode(b'{"agent":"agent1","blocked_by":"agent0"}', type=AgentState)
+    head = decode_head(b'{"agent":"agent1","blocked_by":"agent0"}')
     CommandLog(bench.cluster, head, successor, 0.0, float)
     assert (head.blockers, head.blocked_by) == (blockers, "")
 

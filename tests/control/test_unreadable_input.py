@@ -14,7 +14,8 @@ from beamloop.control.agent import command_log, settling
 from beamloop.control.agent.state import Change
 from beamloop.control.epoch_map import PREFIX, RATE_KEY, EpochMap, map_writes
 from beamloop.control.instrument import Series
-from beamloop.control.readable import RUN_LIMIT, UNKNOWN_CELL, UNKNOWN_DISTANCE
+from beamloop.control.old_records.epochs import UNKNOWN_CELL, UNKNOWN_DISTANCE
+from beamloop.control.readable import RUN_LIMIT
 from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.model.epochs import Epoch, Watermark

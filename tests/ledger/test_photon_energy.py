@@ -17,7 +17,7 @@ from beamloop.adapters.export.transitions import geometry_known
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.epoch_map import INHERITED, EpochMap, basis_of
-from beamloop.control.readable import readable_epoch
+from beamloop.control.old_records.epochs import readable_epoch
 from beamloop.errors import InputError
 from beamloop.ledger.counting.frame_classifier import reader_for
 from beamloop.ledger.counting.sent_energies import SentEnergies

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster, write_cluster
-from beamloop.control.readable import UNKNOWN_CELL, UNKNOWN_DISTANCE
+from beamloop.control.old_records.epochs import UNKNOWN_CELL, UNKNOWN_DISTANCE
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.supervisor import Supervisor
 from tests.api.support import wait_until

@@ -7,7 +7,7 @@ import msgspec
 
 from beamloop.control.agent.state import HEAD_KEY, AgentState, decode_head
 from beamloop.control.epoch_map import WATERMARK_KEY, epochs_among, keys_of_epochs
-from beamloop.control.old_reasons import coded_epoch
+from beamloop.control.old_records.reasons import coded_epoch
 from beamloop.control.store import Store
 from beamloop.model.epochs import Epoch, Watermark
 

@@ -31,7 +31,8 @@ from beamloop.control.epoch_pages import (
     page_of,
     unpacked_lines,
 )
-from beamloop.control.readable import RUN_LIMIT, readable_cell, readable_epoch
+from beamloop.control.old_records.epochs import readable_epoch
+from beamloop.control.readable import RUN_LIMIT, readable_cell
 from beamloop.control.store import Store, Writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node
 from beamloop.control.log.run_register import RunRegister
 from beamloop.control.readable import HIGHEST_OWN_RUN, MAX_FRAME_AGE_S
-from beamloop.control.run_permits import Numbering, Reservations, RunPermit
 from beamloop.control.series_ids import is_among
 from beamloop.errors import BeamloopError, Refused
 from beamloop.model.header import DetectorHeader
@@ -36,7 +35,6 @@ BEHIND_KEPT_S = 0.15
 RUNS_A_SECOND = 10  # More than any detector is armed, on average. No counter assigns runs faster by itself.
 AGENT_WAIT_S = 0.5  # For so long a series waits for the agent to assign its run.
 MAX_UNCOUNTED_SERIES = 20_000  # That a counter gives runs while no agent counts them. Later ones wait.
-_PERMITS_KEPT_S = 3.0  # After a reading by permit. Another agent that reads meanwhile may be a deposed one.
 _LONG_AGO_S = 1.0
 _UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 
@@ -79,14 +77,11 @@ class ReadCounter(Message, frozen=True):
     current: tuple[str, ...] = ()
     # The runs up to this one may have been used.
     highest_used_run: int | None = msgspec.field(default=None, name="run_floor")
-    # The epoch map is stored up to this run. None from an agent that gives runs by permit, as release 0.5 does.
-    committed_run: int | None = None
-    permit: RunPermit | None = None
+    committed_run: int | None = None  # The epoch map is stored up to this run.
 
 
 class CounterReading(Message, frozen=True):
     series: tuple[Series, ...]  # Oldest first, empty before the first arming. All but the last have ended.
-    numbering: Numbering | None = None
 
 
 class AssignRun(Message, frozen=True):
@@ -276,51 +271,26 @@ def serve_counter(
     assign: Callable[[str, int], None],
     edges: Sequence[Node] = (),
     unasked: tuple[Callable[[], Sequence[Series]], Callable[[str, int], None]] | None = None,
-    tenure: Callable[[], int | None] = lambda: None,
 ) -> None:
     """`assign(series id, run)` is called for each series that `read` lists without a run.
 
     That also happens while the agents or the control store are away. The run then comes straight from the `edges`,
     which are by default those of the cluster file that `host_in` was given. `unasked` replaces `read` and `assign`
-    where no agent has asked, for a counter that must know the difference. `tenure` changes whenever a rival may have
-    served in its place.
+    where no agent has asked, for a counter that must know the difference.
     """
     window, uncounted, rises = _Window(), _Uncounted(), _Rises()
     highest_used_run: int | None = None
-    by_permit, reservations = False, Reservations(None)  # An agent of release 0.5 knows no register.
-    by_permit_until = -math.inf
     read_unasked, assign_unasked = unasked or (read, assign)
 
-    def reserve(listed: Sequence[Series], permit: RunPermit | None = None) -> dict[str, int]:
-        nonlocal reservations
-        if tenure() != reservations.tenure:
-            reservations = Reservations(tenure())
-        lacking = [it.id for it in _lacking_runs(listed)]
-        if permit:
-            reservations.take(permit, lacking, _highest_run(listed))
-        reservations.reserve(lacking)
-        return reservations.runs
-
     async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
-        nonlocal highest_used_run, by_permit, by_permit_until
+        nonlocal highest_used_run
         highest_used_run, now = request.highest_used_run, asyncio.get_running_loop().time()
-        if request.committed_run is None:
-            by_permit_until = now + _PERMITS_KEPT_S
-        if not (by_permit := now < by_permit_until):
-            reservations.give_up_permit()
-        uncounted.forget_up_to(request.permit.counted_run if request.permit else request.committed_run or 0)
+        uncounted.forget_up_to(request.committed_run or 0)
         listed = uncounted.added_to(rises.dated(read(), now))
-        reserved, numbering = reserve(listed, request.permit if by_permit else None), reservations.numbering
-        if reserved or numbering.next_run:  # With 0, an agent of release 0.5 chooses none.
-            listed = [it if it.run else replace(it, reserved_run=reserved.get(it.id, 0)) for it in listed]
-        series = window.over(listed, request.current, now, uncounted.runs)
-        return CounterReading(series, numbering if by_permit else None)
+        return CounterReading(window.over(listed, request.current, now, uncounted.runs))
 
     async def assign_from(register: RunRegister, series: Series, listed: Sequence[Series]) -> None:
-        if (run := reserve(listed).get(series.id)) is None:
-            if by_permit:
-                return
-            run = await register.run_for(series, _highest_run(listed), highest_used_run)
+        run = await register.run_for(series, _highest_run(listed), highest_used_run)
         if any(it.id == series.id and it.run is None for it in read_unasked()):
             assign_unasked(series.id, run)
             uncounted.add(series, run)
@@ -335,7 +305,7 @@ def serve_counter(
                 now = clock()
                 try:
                     lacking = _lacking_runs(listed := uncounted.added_to(rises.dated(read_unasked(), now)))
-                    if old is None and lacking and not by_permit:
+                    if old is None and lacking:
                         old = _before_known(listed, await register.newest_series())
                     lacking = [it for it in lacking if it.id not in (old or ())]
                     since = {it.id: since.get(it.id, now - 0.5 / RUNS_A_SECOND) for it in lacking}

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.epoch_pages import unpacked_lines
-from beamloop.control.old_reasons import coded_decision
+from beamloop.control.old_records.reasons import coded_decision
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import Refused, Unreachable

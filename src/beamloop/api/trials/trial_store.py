@@ -13,7 +13,7 @@ from contextlib import aclosing, asynccontextmanager, suppress
 import msgspec
 import xxhash
 
-from beamloop.control.old_reasons import rejection_code
+from beamloop.control.old_records.reasons import rejection_code
 from beamloop.control.reasons import Rejected
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import UnknownFields, decode_stored

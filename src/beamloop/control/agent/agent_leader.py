@@ -39,6 +39,7 @@ from beamloop.control.instrument import ReadCounter
 from beamloop.control.log.contents import HIGHEST_USED_RUN_KEY, MEMBERS_KEY, OPENED_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.log.run_register import RunRegister
+from beamloop.control.old_records.head import end_permit, make_readable
 from beamloop.control.reasons import Failure, with_failure
 from beamloop.control.series_ids import chosen_run
 from beamloop.control.steering import SubmitCommand, command_key, read_decision
@@ -83,7 +84,7 @@ async def resume(
     for change in changes:
         known.apply({key: it for key, it in change.writes.items() if key.startswith(epoch_map.PREFIX)}, None)
     head = decode_head(changes[-1].writes[HEAD_KEY] if changes else stored.head)
-    head.make_readable()
+    make_readable(head)
     head.first_format = head.first_format if known.current else NEWEST_FORMAT
     head.fit_held(cluster.instrument)
     is_halted = head.move is not None and await _is_halted(store, head.move, halts)
@@ -95,6 +96,7 @@ async def resume(
     headers = HeaderCheck(catalogue.geometry_of, head.setting)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
     timeline.highest_used_run = highest_used_run
+    end_permit(head, timeline.next_run)
     sequencer = Sequencer(cluster, head, timeline, catalogue, host.name, host.now())
     rewritten = _rewritten_entries(head, known.current)
     entries = await store.read(keys=list(rewritten))
@@ -274,10 +276,7 @@ class AgentLeader:
             self._committed_run = timeline.run
         try:
             request = ReadCounter(
-                sequencer.counting.current_series,
-                numbering.used_up_to,
-                None if numbering.needs_permits else self._committed_run,
-                permit=numbering.permit(),
+                sequencer.counting.current_series, numbering.used_up_to, self._committed_run
             )
             listed = await self._devices.read_counter(request)
             if numbering.doubtful:
@@ -296,7 +295,6 @@ class AgentLeader:
         self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover, outages, numbering, forgotten)
-        numbering.note_counter(self._devices.numbering, span.received)
         try:
             whole = await forgotten.added_to(await numbering.with_runs(listed))
         except Unreachable as error:

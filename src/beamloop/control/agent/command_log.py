@@ -48,7 +48,7 @@ class CommandLog:
             if may_be_written or move.failure_code:
                 self._start(failure_of(move))
         head.agent = agent
-        head.blockers, head.blocked_by = tuple(sorted({*head.blockers, head.blocked_by} - {"", agent})), ""
+        head.blockers = tuple(sorted(set(head.blockers) - {"", agent}))
 
     @property
     def waits_for_person(self) -> bool:

@@ -29,7 +29,6 @@ from beamloop.control.instrument import (
     Setting,
     stamps_of,
 )
-from beamloop.control.run_permits import Numbering
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
@@ -48,7 +47,6 @@ class Devices:
         self._lags = GatewayLags(config, {}, "")
         self._gateway_stamp: str | None = None  # Of its latest reading. None while it does not answer.
         self._gateway_stamps: dict[str, str] = {}  # All of its latest reading, as it gave them.
-        self.numbering: Numbering | None = None  # Of the latest reading.
         self.images_trouble: str | None = None
         self.images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
@@ -228,7 +226,6 @@ class Devices:
     async def _list_series(self, request: ReadCounter) -> tuple[Series, ...]:
         try:
             reading = await self._counters[0].call(request, CounterReading, timeout_s=TIMEOUT_S)
-            self.numbering = reading.numbering
             return tuple(map(checked_series, reading.series))
         except BeamloopError:
             self._counters.rotate(-1)

@@ -11,14 +11,12 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
-from beamloop.control import old_reasons
 from beamloop.control.agent.recent_changes import RecentChange
 from beamloop.control.agent.trial_lock import TrialLock
 from beamloop.control.instrument import Setting
-from beamloop.control.readable import readable_cell, short_values, shortened
+from beamloop.control.old_records.head import migrate
 from beamloop.control.reduction import Reduction
 from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import Unreachable
@@ -68,7 +66,7 @@ class LastStop(msgspec.Struct, frozen=True):
 
 
 class PermittedCounter(msgspec.Struct, frozen=True):
-    """The counter that may choose runs: see `run_permits`. By `unix_s` it had used none from `next_run` on."""
+    """A counter that release 0.5 let choose runs from `next_run` on: see `old_records.head.end_permit`."""
 
     name: str = ""
     next_run: int = 0
@@ -92,7 +90,7 @@ class AgentState(msgspec.Struct):
     reduction: Reduction = Reduction()
     agent: str = ""  # Who wrote this.
     blockers: tuple[str, ...] = ()  # The agents that may still send a move to a motor record.
-    blocked_by: str = ""  # One such agent, as 0.4.0 stored it. A new tenure moves it to `blockers`.
+    blocked_by: str = ""  # One such agent, as 0.4.0 stored it. It is read into `blockers`.
     decisions: int = 0
     order: int = 0
     last_stop: LastStop = LastStop()
@@ -144,14 +142,6 @@ class AgentState(msgspec.Struct):
     def loading(self) -> bool:
         return self.retuning and self.reduction.order < self.order
 
-    def make_readable(self) -> None:
-        """For one that release 0.3.0 stored, which took any cell and texts of any length."""
-        self.cell, self.cell_on_file = readable_cell(self.cell), readable_cell(self.cell_on_file)
-        self.cell_asked = self.cell_asked and readable_cell(self.cell_asked)
-        self.stamp, self.move_stamp = shortened(self.stamp), shortened(self.move_stamp)
-        self.setting, self.readback = short_values(self.setting), short_values(self.readback)
-        self.runs = {shortened(series): run for series, run in self.runs.items()}
-
     def fit_held(self, config: InstrumentConfig) -> None:
         """A knob that took names may have been given `limits`. If it holds no number, it has its `start`."""
         for name, value in list(self.held.items()):
@@ -165,9 +155,7 @@ class AgentState(msgspec.Struct):
 def decode_head(entry: bytes | None) -> AgentState:
     """The head that an agent of any release has stored, or that of a new experiment if there is no entry."""
     head = decode_stored(entry or b"{}", AgentState)
-    head.move = head.move and old_reasons.coded_decision(head.move)
-    if old_reasons.tells_of_a_stop(head.trial_lock.interruption):
-        head.trial_lock = replace(head.trial_lock, stopped=True)
+    migrate(head)
     return head
 
 

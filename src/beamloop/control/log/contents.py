@@ -22,8 +22,8 @@ from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, highest_vers
 from beamloop.control.lease import restored_between
 from beamloop.control.log.forgotten import Forgotten, Place
 from beamloop.control.log.watermarks import Follows, Marked, latest, newest
+from beamloop.control.old_records.epochs import steady_dates
 from beamloop.errors import Corrupt, Unreachable
-from beamloop.model.clock_time import FrameTimes
 from beamloop.model.epochs import Watermark
 from beamloop.storage.batchset import BatchSet
 
@@ -62,11 +62,6 @@ class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
 
 class NeedsWholeLog(Unreachable):
     """The answer depends on entries that have been forgotten."""
-
-
-class _DatedEpoch(msgspec.Struct):
-    kind: str
-    frame_times: FrameTimes = ()
 
 
 class _Chain(NamedTuple):
@@ -329,12 +324,9 @@ class ControlLogContents:
 
 
 def _dates_in(entry: Entry) -> list[float]:
-    """Release 0.3.0 dated its epochs, but not the openings of the store. A transition may reach back far."""
     if entry.opened:
         return [entry.opened / 1000]
-    texts = (text for key, text in entry.writes.items() if key.startswith(EPOCH_PREFIX))
-    epochs = (msgspec.json.decode(text, type=_DatedEpoch) for text in texts)
-    return [unix_s for epoch in epochs if epoch.kind == "steady" for _, unix_s in epoch.frame_times]
+    return steady_dates(text for key, text in entry.writes.items() if key.startswith(EPOCH_PREFIX))
 
 
 def _same_opening(earlier: Entry, later: Entry) -> bool:

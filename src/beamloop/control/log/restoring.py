@@ -43,7 +43,9 @@ from beamloop.control.log.control_log import WAIT_FOR_ALL_S, ControlLog
 from beamloop.control.log.origin import NOTE_FILE
 from beamloop.control.log.other_pasts import archives_of, caught_up_with_archive, highest_possible_run
 from beamloop.control.log.watermarks import newest
-from beamloop.control.readable import readable_epoch, short_values
+from beamloop.control.old_records.epochs import readable_epoch
+from beamloop.control.old_records.head import make_readable
+from beamloop.control.readable import short_values
 from beamloop.control.store import Store
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY, SEAL_KEY, fits_one_commit
 from beamloop.errors import Unreachable
@@ -273,7 +275,7 @@ def _commits(entries: list[Entry]) -> list[dict[str, bytes]]:
 def _shrunk(key: str, value: bytes) -> bytes:
     """As its readers see it. Release 0.3.0 logged changes that no store takes."""
     if key == HEAD_KEY:
-        (head := msgspec.json.decode(value, type=AgentState)).make_readable()
+        make_readable(head := msgspec.json.decode(value, type=AgentState))
         return msgspec.json.encode(head)
     if key.startswith(EPOCH_PREFIX):
         return msgspec.json.encode(readable_epoch(msgspec.json.decode(value, type=Epoch)))

@@ -9,7 +9,7 @@ nodes, as saving a frame does, and no store, agent or clock.
 - Before a valid run is used, all nodes that answer are told so. It then stays valid when its home falls silent.
 - Folders that were put back from a backup lack later runs. So no run is given until the asker or one of the nodes has
   heard an agent's *floor* since its process began.
-- A node's floor lapses when a run is counted that it has not heard of. An agent of release 0.5 is then giving them.
+- A node's floor lapses when a run is counted that it has not heard of.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ import msgspec
 from beamloop.config.cluster import Node
 from beamloop.control.series_ids import Named, chosen_run
 from beamloop.errors import BeamloopError, Refused, Unreachable
-from beamloop.net.calls import UNKNOWN_REQUEST, Caller, Router
+from beamloop.net.calls import Caller, Router
 from beamloop.net.checked_file import decode_lines, encode_line
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
@@ -57,21 +57,8 @@ class KnownRun(Message, frozen=True):
     entered_unix_s: dict[int, float] = {}  # By run.
 
 
-class TellClaim(Message, frozen=True):
-    """An agent of release 0.5 counts nothing after a change of gateway until two edge nodes have answered this."""
-
-
-class KnownClaim(Message, frozen=True):
-    """With `vouches` false, it tells that agent to read the control log."""
-
-    name: str
-    process: str
-    run: int
-    vouches: bool
-
-
 class NoRegister(Unreachable):
-    """Too few edge nodes run a build that keeps the register, so only the agent gives runs."""
+    """There are no edge nodes, as when the control plane is tried alone. So only the agent gives runs."""
 
 
 class _Entries(msgspec.Struct, frozen=True):
@@ -97,10 +84,6 @@ class RunReplica:
         self._valid: dict[str, int] = {}  # Of its entries.
         self._turn = asyncio.Lock()
         router.call(AskRun, self._answer)
-        router.call(TellClaim, self._answer_claim)
-
-    async def _answer_claim(self, _: TellClaim, __: memoryview) -> KnownClaim:
-        return KnownClaim(self._host.name, "", 0, vouches=False)
 
     async def _answer(self, request: AskRun, _: memoryview) -> KnownRun:
         # A write goes on when its caller hangs up, and must keep its turn until it ends.
@@ -159,7 +142,6 @@ class RunRegister:
         self.highest = 0  # Of the runs that it has heard of.
         self.highest_entered = 0  # Of those that were entered for a series, and not only left out.
         self.entered_unix_s: dict[int, float] = {}  # When each of the newest was.
-        self._older: set[str] = set()
         members = host.membership.members
         self._nodes = ByNode(members, edges, lambda node: node)
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
@@ -170,11 +152,6 @@ class RunRegister:
     def heard_all(self) -> bool:
         """Whether every node answered the latest question."""
         return not self._silent
-
-    @property
-    def has_older_nodes(self) -> bool:
-        """Whether any has last answered that it keeps no register."""
-        return any(name in self._nodes for name in self._older)
 
     def close(self) -> None:
         for call in self._calls:
@@ -246,17 +223,13 @@ class RunRegister:
 
     async def _ask(self, request: AskRun) -> dict[str, KnownRun]:
         answers: dict[str, KnownRun] = {}
-        older: list[str] = []
 
         async def ask(node: Node) -> None:
             try:
                 known = await callers[node.name].call(request, KnownRun, timeout_s=TIMEOUT_S)
                 require_name(node, known.name)
-            except BeamloopError as error:
-                older.extend([node.name] * (UNKNOWN_REQUEST in str(error)))
-                self._older.update(older)
+            except BeamloopError:
                 return
-            self._older.discard(node.name)
             answers[node.name], self.highest = known, max(self.highest, known.highest)
             self.highest_entered = max([self.highest_entered, *known.runs.values()])
             self.entered_unix_s = dict(
@@ -270,12 +243,12 @@ class RunRegister:
             self._calls[call] = None
             call.add_done_callback(self._calls.pop)
         while not self._suffice(list(answers), request.enter):
-            if len(calls) - len(older) < min(COPIES, len(calls)) or not calls:
-                raise NoRegister("The edge nodes keep no register of runs.")
+            if not calls:
+                raise NoRegister("There is no edge node to keep a register of runs.")
             if not (waiting := [it for it in calls.values() if not it.done()]):
                 if self._suffice(list(answers), 0):
                     break  # They can give another run.
-                raise (NoRegister if older else Unreachable)("Two edge nodes must first note its run.")
+                raise Unreachable("Two edge nodes must first note its run.")
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
         if expected := [call for name, call in calls.items() if name not in self._silent]:
             await asyncio.wait(expected, timeout=PATIENCE_S)

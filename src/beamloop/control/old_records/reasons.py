@@ -1,7 +1,7 @@
 """Gives codes to the reasons that releases up to 0.4.0 stored as sentences alone. Pure.
 
-Each record is migrated as it is read, and stays in the store as it was. The sentences here are those of the old
-releases, so they must not follow when today's are reworded. No other module may decide anything by a sentence.
+The sentences here are those of the old releases, so they must not follow when today's are reworded. No other module may
+decide anything by a sentence.
 """
 
 import re
