@@ -48,10 +48,14 @@ class Packer:
             await asyncio.sleep(PACK_EVERY_S)
             with suppress(Unreachable, Refused):
                 if members.known.stored_format >= OLD_EPOCHS_FORMAT:
-                    await self._pack_epochs()
-                    await self._pack_decisions()
+                    await self.pack()
                 elif self._head.first_format >= OLD_EPOCHS_FORMAT and self._needs_packing_soon():
                     await raise_format()
+
+    async def pack(self) -> None:
+        """Pack all that is old. Raises `Unreachable` without the store."""
+        await self._pack_epochs()
+        await self._pack_decisions()
 
     def _needs_packing_soon(self) -> bool:
         return max(len(self._known.epochs), self._head.decisions) > RECENT // 2
