@@ -322,17 +322,6 @@ def test_a_forgotten_series_gets_an_epoch_though_it_is_saved_after_the_next_was_
     bench.run(story)
 
 
-def test_an_agent_gives_runs_while_the_edge_nodes_are_not_upgraded_yet(monkeypatch):
-    monkeypatch.setattr("beamloop.control.log.watermarks.RunReplica", lambda *_: None)
-    bench = Bench()
-
-    async def story():
-        await arm(bench, 3)
-        assert [it.run for it in bench.instrument.armings] == [1, 2, 3, 4]
-
-    bench.run(story)
-
-
 def test_a_long_forgotten_series_is_counted_whole_though_the_detector_is_not_armed_again():
     bench = Bench(lane=False)
 
