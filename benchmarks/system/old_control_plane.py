@@ -199,9 +199,8 @@ async def measure(folder, options):
                 for file in folder_of(supervisor.cluster, nodes[0].name).rglob("*")
                 if file.name == "db"
             ]
-            print(
-                f"store: {len(entries):,} keys, {sum(map(len, entries.values())) / 1e6:.1f} MB; etcd's file {sum(files) / 1e6:.0f} MB"
-            )
+            print(f"store: {len(entries):,} keys, {sum(map(len, entries.values())) / 1e6:.1f} MB")
+            print(f"etcd's file: {sum(files) / 1e6:.0f} MB")
             following.cancel()
         assert not supervisor.crashes, supervisor.crashes
 
