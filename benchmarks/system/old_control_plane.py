@@ -182,9 +182,8 @@ async def measure(folder, options):
                 )
                 await supervisor.wait_ready()
                 await asyncio.sleep(2)
-                print(
-                    f"agent killed, oldest watermark: {await lose(supervisor, 'agent', 'kill', instrument, epochs):.2f} s"
-                )
+                oldest_s = await lose(supervisor, "agent", "kill", instrument, epochs)
+                print(f"agent killed, oldest watermark: {oldest_s:.2f} s")
                 await move(steering, epochs, secrets.token_hex(8))
             assert await steering.submit(old.command) == old.reply
             assert epochs.epochs[old.command.epoch + 2].setting == old.targets
