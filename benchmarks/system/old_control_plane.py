@@ -174,7 +174,7 @@ async def measure(folder, options):
             while not all((folder_of(supervisor.cluster, node.name) / FILE_NAME).exists() for node in agents):
                 await asyncio.sleep(0.1)
             print(
-                f"{len(epochs.epochs):,} epochs. Agents with empty disks read the log in {time.monotonic() - began:.1f} s"
+                f"{len(epochs.epochs):,} epochs. New agents read the log in {time.monotonic() - began:.1f} s"
             )
             for _ in range(options.repeats):
                 print(
