@@ -8,6 +8,7 @@ import math
 import os
 from collections import deque
 from functools import partial, wraps
+from itertools import product
 from types import SimpleNamespace
 
 import numpy as np
@@ -21,6 +22,7 @@ from beamloop.adapters.sls.handover import RingSource
 from beamloop.adapters.sls.port import PortReader
 from beamloop.adapters.sls.ring import Layout, Ring
 from beamloop.adapters.sls.stale_packets import StalePackets
+from beamloop.adapters.sls.turns import Turns
 from beamloop.edge.lane import Lane
 from beamloop.errors import InputError
 from beamloop.science.calibration import Jungfrau
@@ -66,30 +68,40 @@ class Hutch(Beamline):
         super().__init__(stream_delay_s=0.05)
         self.shots, self.stored, self.masked = 0, {}, {}
         self.file_index, self.writes_files, self.held = 0, True, None
+        self.machines, self.first_indices = {}, {}  # By their turns.
         self.lane_reducer = SimpleNamespace(calibration=CALIBRATION)
         self.earlier = {}  # By frame, the reducers of those from before `lane_reducer`.
 
     def start_gateway(self, name, first_lane, place=None):
         async def program(host):
-            self.ring, pipes = Ring(Layout(len(PORTS), 256, BUFFER_FRAMES, 8)), [bytearray() for _ in PORTS]
-            os.close(self.ring.descriptor)
-            self.now = host.now
-            self.ring.claim, self.ring.clear_at[:] = lambda place: True, math.inf
-            self.ports = [PortReader(self.ring, port, pipes[port].extend, host.now) for port in PORTS]
-            coordinator = Coordinator(host, self.ring, [partial(emptied, pipe) for pipe in pipes])
-            sources = [RingSource(self.ring, lane, coordinator.answer).fetch for lane in range(2)]
+            counters, pipes = self.cluster.instrument.counters, [bytearray() for _ in PORTS]
+            ring = Ring(Layout(len(PORTS), 256, BUFFER_FRAMES, 8, stride=len(counters)))
+            os.close(ring.descriptor)
+            ring.claim, ring.clear_at[:] = lambda place: True, math.inf
+            ports = [PortReader(ring, port, pipes[port].extend, host.now) for port in PORTS]
+            self.machines[place] = SimpleNamespace(ring=ring, ports=ports, now=host.now)
+            turns = Turns(host, counters, place) if len(counters) > 1 else None
+            coordinator = Coordinator(host, ring, [partial(emptied, pipe) for pipe in pipes], turns)
+            sources = [RingSource(ring, lane, coordinator.answer).fetch for lane in range(2)]
+            options = {"place": place, "first_lane": first_lane} | (
+                {"add_routes": turns.add_routes} if turns else {}
+            )
             async with serving.alongside(coordinator.run(), *self.further_jobs(host, coordinator)):
-                await serving.run(host, self.cluster, sources, None, hang_up=coordinator.hang_up)
+                await serving.run(host, self.cluster, sources, None, hang_up=coordinator.hang_up, **options)
 
         self.world.start(name, program)
+
+    @property
+    def ring(self):
+        return self.machines[0].ring
 
     def further_jobs(self, host, coordinator):
         return []
 
-    def send(self, port, message, delay_s=0.0):
+    def send(self, port, message, delay_s=0.0, turn=0):
         def arrive():
             if self.held is None:
-                self.ports[port].take(Message(message, self.now()))
+                self.machines[turn].ports[port].take(Message(message, self.machines[turn].now()))
             else:
                 self.held.append((port, message))
 
@@ -97,36 +109,37 @@ class Hutch(Beamline):
 
     def hold(self):
         """The streams stall between slsReceiver and the gateway, so no PING is answered."""
-        self.held, self.ring.clear_at[:] = [], self.now()
+        self.held, self.ring.clear_at[:] = [], self.machines[0].now()
 
     async def release(self, rate_hz):
         while self.held:
             port, message = self.held.pop(0)
-            self.ports[port].take(Message(message, self.ring.clear_at[port]))
+            self.machines[0].ports[port].take(Message(message, self.ring.clear_at[port]))
             await asyncio.sleep(1 / rate_hz / len(PORTS))
         self.held, self.ring.clear_at[:] = None, math.inf
 
     async def acquire(self, count, first=1, how=lambda index, port: {}, late=None, ends=PORTS):
         """`how` gives what differs in a message, or None to send none. `late` has delays by port."""
-        late = late or {}
+        late, self.first_indices = late or {}, {}
         for index in range(count):
             await asyncio.sleep(1 / RATE_HZ)
+            first_index = self.first_indices.setdefault(turn := self.shots % len(self.machines), index)
             for port in PORTS:
                 if (changes := how(index, port)) is not None:
                     pixels = np.full((256, 1024), 4 * self.shots + port, np.uint16)
                     usual = {
                         "number": first + index,
-                        "index": index,
+                        "index": index - first_index,
                         "time_s": index / RATE_HZ,
                         "pixels": pixels,
                         "fileIndex": self.file_index,
                     }
-                    self.send(port, DETECTOR.message(port, **usual | changes), late.get(port, 0))
+                    self.send(port, DETECTOR.message(port, **usual | changes), late.get(port, 0), turn)
             self.shots += 1
         await asyncio.sleep(0.001)
         self.file_index += self.writes_files
-        for port in ends:
-            self.send(port, [END], late.get(port, 0))
+        for port, turn in product(ends, self.machines):
+            self.send(port, [END], late.get(port, 0), turn)
 
     def reduce(self, run, frames, info):
         for frame, number in zip(frames, info["frame"].tolist(), strict=True):
@@ -160,7 +173,10 @@ def in_hutch(story):
 
 @pytest.fixture
 def hutch(monkeypatch):
-    hutch = Hutch()
+    return with_stand_in_reducers(Hutch(), monkeypatch)
+
+
+def with_stand_in_reducers(hutch, monkeypatch):
     # The edge nodes' stand-in has no calibration, and no lane can build it. test_jungfrau_steering.py has real ones.
     monkeypatch.setattr("beamloop.edge.settings.reduction.require_fit", lambda *_: None)
     monkeypatch.setattr(Lane, "reducer", property(lambda _: hutch.lane_reducer))
@@ -541,13 +557,12 @@ def test_a_cluster_file_that_does_not_suit_a_jungfrau_is_refused_at_once(tmp_pat
     good = Hutch().cluster
     calibrated = replace(good, detector=replace(good.detector, calibration=str(path)))
     for cluster, cause in [
-        (Beamline(standby=True).cluster, "only one gateway"),
         (Beamline().cluster, "stream_delay_s"),
         (good, "three gain stages"),
         (calibrated, "3 ports do not fill"),
     ]:
         with pytest.raises(InputError, match=cause):
-            launch.run_gateway(cluster, tmp_path, launch.addresses_of("127.0.0.1", 3), range(1), 1, 1)
+            launch.run_gateway(cluster, tmp_path, launch.addresses_of("127.0.0.1", 3), 0, range(1), 1, 1)
 
 
 def test_the_ports_are_shared_out_among_the_machines():

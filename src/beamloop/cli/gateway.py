@@ -87,27 +87,28 @@ def gateway(
 
         run_source(cluster, source or "", knobs, receivers, int((buffer_gib or 4) * 2**30), cores)
         return
-    if jungfrau:
-        from beamloop.adapters.sls import launch
-
-        if simplon or first_lane or standby or channel:
-            raise InputError(
-                "--simplon, --channel, --standby and --first-lane are for DECTRIS detectors. Leave them out."
-            )
-        addresses = launch.addresses_of(detector, jungfrau)
-        launch.run_gateway(cluster, cluster_file, addresses, range(receivers), buffer_gib, cores)
-        return
-    for module in "cbor2", "zmq":
-        require(module, "dectris")
-    from beamloop.adapters.dectris.launch import Setup, run_gateway
-
     if standby and standby >= len(counters):
         raise InputError(f"{cluster_file} lists {len(counters) - 1} standby_counters under [instrument].")
     here = (place for place, address in enumerate(counters) if is_here(split_address(address)[0]))
     place = standby or (None if first_lane else next(here, 0))
     first_lane = first_lane or (place or 0) * receivers
+    lanes = range(first_lane, first_lane + receivers)
+    if jungfrau:
+        from beamloop.adapters.sls import launch
+
+        if simplon or channel or place is None:
+            raise InputError(
+                "--simplon, --channel and --first-lane are for DECTRIS detectors. Leave them out."
+            )
+        addresses = launch.addresses_of(detector, jungfrau)
+        launch.run_gateway(cluster, cluster_file, addresses, place, lanes, buffer_gib, cores)
+        return
+    for module in "cbor2", "zmq":
+        require(module, "dectris")
+    from beamloop.adapters.dectris.launch import Setup, run_gateway
+
     shares = Shares(int((buffer_gib or 4) * 2**30) // receivers, -(-cores // receivers))
     simplon = simplon or detector.removeprefix("tcp://").rsplit(":", 1)[0]
     simplon = simplon.removeprefix("http://").rstrip("/")
     setup = Setup(detector, simplon, str(cluster_file.resolve()), f"gateway{first_lane}", shares, channel)
-    run_gateway(cluster, setup, place, range(first_lane, first_lane + receivers), cores)
+    run_gateway(cluster, setup, place, lanes, cores)

@@ -34,6 +34,7 @@ class Start(NamedTuple):
     number_of_images: float = math.inf
     saturation_value: float = math.inf  # The highest count that is no overload.
     header: DetectorHeader | None = None
+    is_unique: bool = False  # No other arming has its key. So several gateways may each tell of it.
 
 
 class End(NamedTuple):

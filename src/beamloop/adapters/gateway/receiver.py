@@ -32,7 +32,7 @@ from beamloop.edge.sending.losses import KEPT_ONCE
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, NO_TAG, Table
 from beamloop.net.host import Host
-from beamloop.science.jungfrau_settings import CELL_SHIFT
+from beamloop.science.jungfrau_settings import cell_of
 
 log = logging.getLogger(__name__)
 
@@ -247,7 +247,7 @@ class Receiver:
 
     def _sighting(self, group: list[Start | Image | End]) -> Sighting:
         if isinstance(first := group[0], Start):
-            start = self._host.random.getrandbits(62) + 1
+            start = 1 if first.is_unique else self._host.random.getrandbits(62) + 1
             saturation = first.saturation_value if first.saturation_value > 0 else math.inf
             return Sighting(
                 first.key,
@@ -358,7 +358,7 @@ def _misfit(image: Image, reducer: Any) -> str:
         return "Their calibration was replaced before the gateway had it."
     if cause := misfit_of(reducer, image.jungfrau_settings):
         return cause
-    if any(settings >> CELL_SHIFT & 0xF != image.slot for settings in image.jungfrau_settings):
+    if any(cell_of(settings) != image.slot for settings in image.jungfrau_settings):
         return "Their modules used different storage cells. Give all the same storagecell_start and extrastoragecells."
     return ""
 

@@ -48,7 +48,7 @@ _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
 _SECOND_CLIENT = (
     "detector: many of its images never reach the gateway. Most likely a second client is attached to the stream "
-    "and takes its share: disconnect it. Otherwise the detector's buffer has overflowed."
+    "and takes its share: disconnect it. Otherwise the detector's buffer has overflowed, or a gateway is down."
 )
 _UNMASKED = "detector: it is not applying its pixel mask. Enable that, or give the cluster a mask of its own."
 

@@ -20,6 +20,7 @@ from beamloop.adapters.gateway.series import LEAST_LAG_S
 from beamloop.adapters.gateway.workers import Worker, router_for
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
+from beamloop.net.calls import Router
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -43,14 +44,17 @@ async def run(
     threads: int | None = None,
     hang_up: Callable[[], None] = lambda: None,
     on_stop: Callable[[float], None] = lambda seconds: None,
+    add_routes: Callable[[Router], None] = lambda router: None,
 ) -> None:
     """One receiver for each source. `place` says which of the counter's addresses is this gateway's, if any.
 
     `read_clock` asks the detector for its time, if it has one. `on_stop` is told the longest that stopping can take.
+    `add_routes` lets the source answer requests of its own at the counter's address.
     """
     groups: list[Group] = []
     lanes = range(first_lane, first_lane + len(sources))
     async with _serving(host, cluster, place, groups, lanes) as counter:
+        add_routes(counter.router)
         shares = Shares(buffer_bytes // len(sources), threads)
         groups.append(LocalGroup(host, cluster, first_lane, sources, counter.report, shares, hang_up))
         await _run_and_drain(host, groups, counter, read_clock, on_stop)
@@ -67,6 +71,7 @@ async def run_with_workers(
     lanes: range | None = None,
     hang_up: Callable[[], None] = lambda: None,
     on_stop: Callable[[float], None] = lambda seconds: None,
+    add_routes: Callable[[Router], None] = lambda router: None,
 ) -> None:
     """Like `run`, with the receivers in other processes, which call this one at `address`.
 
@@ -76,6 +81,7 @@ async def run_with_workers(
         _serving(host, cluster, place, workers, lanes) as counter,
         host.listen(address, router_for(workers, counter.report)),
     ):
+        add_routes(counter.router)
         await _run_and_drain(host, workers, counter, read_clock, on_stop, hang_up)
 
 

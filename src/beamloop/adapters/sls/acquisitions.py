@@ -27,6 +27,7 @@ from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
 _SAME_START_S = 1.0
+_MOST_RECENT = 10_000  # No batch has more acquisitions.
 _TOP_RATE_HZ = 2200  # No JUNGFRAU is faster, so numbers that rise faster than this were set by somebody.
 
 
@@ -54,6 +55,7 @@ class Acquisitions:
 
     def __init__(self, random: Random, earlier: Acquisition | None, layout: Layout, free: Free) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
+        self.recent = {self.latest.key: self.latest}  # By key.
         self.dead_modules = DeadModules(layout.rows)
         self._random, self._layout, self._free = random, layout, free
         self._lockstep = Lockstep(layout.n_ports)
@@ -79,7 +81,7 @@ class Acquisitions:
         origin, unix_s = arrived_at - time_s, arrived_at + unix_lead_s
         began_at = origin + unix_lead_s
         if not joined.begins:
-            if self._last and joined.position[1] > self._last[1] + 1:
+            if self._last and joined.position[1] > self._last[1] + self._layout.stride:
                 warnings.append(troubles.SKIPPED)
         elif self._accepted or not self._resumes(_earliest(joined), began_at, origin, time_s):
             if self._accepted and any(located.stretch.ended for located in self._accepted.parts):
@@ -129,13 +131,17 @@ class Acquisitions:
         self, joined: Joined, began_at: float, origin: float | None, unix_s: float
     ) -> Iterator[Handed]:
         stretch = _earliest(joined)
-        yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
+        if self._layout.stride == 1:  # Otherwise the other machines have seen what this one has missed.
+            yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
         name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
         self.latest = Acquisition(
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
         self._last, self._last_time_s = None, 0.0
         self._lockstep.begin()
+        self.recent[self.latest.key] = self.latest
+        if len(self.recent) > _MOST_RECENT:
+            del self.recent[next(iter(self.recent))]
         yield Began(self.latest.key)
 
     def _missed_before(self, start: Position, unix_s: float) -> Iterator[Handed]:

@@ -17,7 +17,7 @@ from beamloop.adapters.sls.ring import SKIP_TABLE, Ring
 _FULL_SHARE = 7 / 8  # The rest is for the frames that arrive before the ports have been told.
 _LASTING_S, _RELIEVED_S = 1.0, 0.5
 _QUEUE_S = 0.2
-_LEAST_QUEUE_FRAMES = 32
+_LEAST_QUEUE_FRAMES, _MOST_SKIPPED_AHEAD = 32, 64
 
 
 class Admission:
@@ -44,6 +44,6 @@ class Admission:
             most_in_lanes = max(sum(count for _, count in self._returns), _LEAST_QUEUE_FRAMES)
         n_lent = np.count_nonzero(self._ring.lent) / self._ring.layout.n_ports
         if step > 0 and (n_in_lanes > most_in_lanes or n_lent > _FULL_SHARE * self._ring.layout.n_slots):
-            numbers = newest + 1 + np.arange(min(2 * step, _LEAST_QUEUE_FRAMES * 2))
+            numbers = newest + 1 + np.arange(min(2 * step, _MOST_SKIPPED_AHEAD * self._ring.layout.stride))
             self._ring.skipped[numbers % SKIP_TABLE] = numbers
             self._skipping_since, self._skipped_at = min(self._skipping_since, now), now

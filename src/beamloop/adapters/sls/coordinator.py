@@ -19,6 +19,7 @@ from beamloop.adapters.sls.handover import FrameBatch, Handed, RingFrame, TakeFr
 from beamloop.adapters.sls.joining import Joining
 from beamloop.adapters.sls.reports import REPORT
 from beamloop.adapters.sls.ring import Ring
+from beamloop.adapters.sls.turns import Turns
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -35,13 +36,18 @@ class _Request(NamedTuple):
 
 
 class Coordinator:
-    """Each of `readers` gives the reports that one port has made since it was last asked."""
+    """Each of `readers` gives the reports that one port has made since it was last asked.
 
-    def __init__(self, host: Host, ring: Ring, readers: Sequence[Callable[[], bytes]]) -> None:
+    `turns` is for a gateway that shares the frames with other machines.
+    """
+
+    def __init__(
+        self, host: Host, ring: Ring, readers: Sequence[Callable[[], bytes]], turns: Turns | None = None
+    ) -> None:
         earlier = None
         with suppress(OSError, msgspec.DecodeError):
             earlier = msgspec.msgpack.decode(host.disk.read(_ACQUISITION_FILE), type=Acquisition)
-        self._host, self._ring, self._readers = host, ring, readers
+        self._host, self._ring, self._readers, self._turns = host, ring, readers, turns
         self.acquisitions = Acquisitions(host.random, earlier, ring.layout, self._free)
         self._noted = self.acquisitions.latest
         buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
@@ -75,7 +81,7 @@ class Coordinator:
             self._ring.lent[np.nonzero(slots >= 0)[1], slots[slots >= 0]] = False
             self._admission.note_returned(len(slots), self._host.now())
         if lane in self._requests:
-            self._give(lane, [])
+            self._give(lane)
 
     async def run(self) -> NoReturn:
         while True:
@@ -91,7 +97,7 @@ class Coordinator:
             for lane in self._waiting_lanes():
                 made_at = self._requests[lane].made_at
                 if now >= made_at + _ANSWER_WITHIN_S and (is_drained or self._dealt_at >= made_at):
-                    self._give(lane, [])
+                    self._give(lane)
             await asyncio.sleep(now + _TICK_S - self._host.now())
 
     def _read_reports(self) -> None:
@@ -111,20 +117,25 @@ class Coordinator:
             await self._note_acquisition()
             if messages:
                 self._dealt_at = now
-                self._give(lane, messages)
+                self._give(
+                    lane,
+                    messages,
+                    await self._turns.shared(messages, self.acquisitions.recent) if self._turns else messages,
+                )
             if not has_more:
                 return
         if now > self._dealt_at + _CLEAR_WITHIN_S:  # The buffer bounds what waits while no lane asks.
             self._joining.apply_rules()
 
-    def _give(self, lane: int, messages: list[Handed]) -> None:
+    def _give(self, lane: int, messages: Sequence[Handed] = (), shared: Sequence[Handed] = ()) -> None:
+        """The lane is sent `shared`, and has the cells of `messages` until it gives the batch back."""
         ticket = next(self._tickets)
         if slots := [
             message.slots for message in messages if isinstance(message, RingFrame) and message.slots
         ]:
             self._lent[lane][ticket] = slots
         if not (answer := self._requests[lane].answer).done():
-            answer.set_result(FrameBatch(ticket, messages))
+            answer.set_result(FrameBatch(ticket, list(shared)))
 
     def _waiting_lanes(self) -> list[int]:
         """Those that have waited longest come first."""

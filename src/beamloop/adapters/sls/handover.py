@@ -11,7 +11,7 @@ from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
 from beamloop.adapters.sls.ring import Ring
 from beamloop.errors import InputError
 from beamloop.net.wire import Message
-from beamloop.science.jungfrau_settings import CELL_SHIFT
+from beamloop.science.jungfrau_settings import cell_of
 
 
 class Began(msgspec.Struct, tag=True, array_like=True):
@@ -73,7 +73,7 @@ class RingSource:
     def _parsed(self, message: Handed, ticket: int) -> Parsed:
         match message:
             case Began(key):
-                return Start(key)
+                return Start(key, is_unique=True)
             case Ended(key):
                 return End(key)
             case Trouble(text):
@@ -86,7 +86,7 @@ class RingSource:
             published_after=message.published_after,
             warnings=message.warnings,
             jungfrau_settings=message.settings,
-            slot=min(message.settings, default=0) >> CELL_SHIFT & 0xF,
+            slot=cell_of(min(message.settings, default=0)),
         )
         if not message.slots:
             return image

@@ -17,7 +17,7 @@ from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.handover import Handed, Trouble
 from beamloop.adapters.sls.joiner import Joined
 from beamloop.adapters.sls.reports import REPORT, Event, reported_part
-from beamloop.adapters.sls.ring import Ring
+from beamloop.adapters.sls.ring import Layout, Ring
 from beamloop.errors import InputError
 from beamloop.model.records import Table
 from beamloop.science.lost_packets import ROWS_A_PACKET
@@ -82,7 +82,7 @@ class Joining:
         reports = np.frombuffer(b"".join(rows), REPORT).reshape(len(ports), -1).T
         if reports["number"][0, 0] != accepted.position[1]:
             return []
-        if (count := _steady_frames(reports, self._layout.rows // ROWS_A_PACKET)) < 2:
+        if (count := _steady_frames(reports, self._layout)) < 2:
             return []
         messages: list[Handed] = list(self._acquisitions.steady_frames(accepted, reports[:count]))
         for port in ports:
@@ -126,11 +126,11 @@ class Joining:
                 self._trouble = [Trouble(str(error))]
 
 
-def _steady_frames(reports: Table, n_packets: int) -> int:
+def _steady_frames(reports: Table, layout: Layout) -> int:
     """How many frames go on from the first. `reports` is by frame and port."""
-    first, steps = reports[0], np.arange(len(reports))[:, np.newaxis]
+    first, steps = reports[0], layout.stride * np.arange(len(reports))[:, np.newaxis]
     goes_on = (reports["number"] == first["number"][0] + steps) & (reports["index"] == first["index"] + steps)
-    goes_on &= reports["packets"] == n_packets
+    goes_on &= reports["packets"] == layout.rows // ROWS_A_PACKET
     for name in _SAME_FIELDS:
         goes_on &= reports[name] == first[name]
     elapsed = reports["ticks"] - first["ticks"]

@@ -21,6 +21,7 @@ from beamloop.adapters.sls.dead_modules import keep_steering
 from beamloop.adapters.sls.handover import TakeFrames
 from beamloop.adapters.sls.reports import REPORT
 from beamloop.adapters.sls.ring import Layout, Ring
+from beamloop.adapters.sls.turns import Turns
 from beamloop.config.cluster import Cluster
 from beamloop.deploy.logs import starts_of
 from beamloop.deploy.process import postpone_forced_exit, run_process
@@ -61,20 +62,27 @@ def run_gateway(
     cluster: Cluster,
     cluster_file: Path,
     addresses: list[str],
+    place: int,
     lanes: range,
     buffer_gib: float | None,
     cores: int,
 ) -> None:
-    """Runs until it is signalled. Raises `InputError` at once if the cluster file does not suit a JUNGFRAU."""
+    """Runs until it is signalled. Raises `InputError` at once if the cluster file does not suit a JUNGFRAU.
+
+    Each of the counter's addresses is a machine that takes frames in turn, and `place` says which is this one.
+    """
     rows, columns = _checked(cluster, len(addresses)).pedestal.shape[-2:]
-    frame_bytes, rate_hz = 2 * rows * columns, cluster.detector.rate_hz
+    stride = len(counters := cluster.instrument.counters)
+    frame_bytes, rate_hz = 2 * rows * columns, cluster.detector.rate_hz / stride
     memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
     buffer_bytes = buffer_gib * 2**30 if buffer_gib else max(min(frame_bytes * rate_hz, memory / 4), 4 << 30)
     n_slots = max(int(_RING_SHARE * buffer_bytes / frame_bytes), _LEAST_SLOTS)
     usual_slots = min(max(math.ceil(_USUAL_S * rate_hz), _LEAST_USUAL_SLOTS), n_slots)
-    ring = Ring(Layout(len(addresses), rows // len(addresses), n_slots, usual_slots))
+    ring = Ring(Layout(len(addresses), rows // len(addresses), n_slots, usual_slots, stride=stride))
     shares = Shares(int((1 - _RING_SHARE) * buffer_bytes / len(lanes)), -(-cores // len(lanes)))
     host, pipes = host_in(cluster, f"gateway{lanes.start}"), [_pipe() for _ in addresses]
+
+    turns = Turns(host, counters, place) if stride > 1 else None
 
     async def run_lanes(coordinator: Coordinator, task: lane_process.LaneTask) -> int:
         status = await run_child(lane_process.__name__, task, [ring.descriptor])
@@ -99,13 +107,15 @@ def run_gateway(
                     [Worker(host, partial(run_lanes, coordinator, task)) for task in tasks],
                     for_workers,
                     None,
+                    place=place,
                     lanes=lanes,
+                    add_routes=turns.add_routes if turns else lambda router: None,
                     hang_up=coordinator.hang_up,
                     on_stop=postpone_forced_exit,
                 )
 
     async def program() -> None:
-        coordinator = Coordinator(host, ring, [reader for reader, _ in pipes])
+        coordinator = Coordinator(host, ring, [reader for reader, _ in pipes], turns)
         ports = [
             _keep_running(
                 port.PortTask(host.name, number, address, ring.layout, ring.descriptor, pipes[number][1])
@@ -148,15 +158,10 @@ async def _keep_running(task: port.PortTask) -> NoReturn:
 
 def _checked(cluster: Cluster, n_ports: int) -> Calibration:
     detector = cluster.detector
-    if cluster.instrument.standby_counters:
-        raise InputError(
-            "A JUNGFRAU can have only one gateway, since each would get every frame. Remove standby_counters "
-            "under [instrument]."
-        )
     if detector.stream_delay_s is None:
         raise InputError(
             "slsReceiver does not date its frames. Under [detector], set stream_delay_s to the longest time from "
-            "the start of an exposure until the gateway has the frame, such as 0.1."
+            "the start of an exposure until slsReceiver sends its frame, such as 0.1."
         )
     calibration = read_calibration(cluster.path(detector.calibration)) if detector.calibration else None
     if calibration is None or calibration.stages != 3:

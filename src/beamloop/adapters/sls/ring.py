@@ -42,6 +42,7 @@ class Layout(msgspec.Struct, frozen=True):
     # Ports go round so many slots, and take others only when those are lent. So a slow detector touches little memory.
     usual_slots: int
     columns: int = PACKET_COLUMNS
+    stride: int = 1  # So many machines take the frames in turn.
 
     @property
     def frame_shape(self) -> tuple[int, int]:
@@ -86,10 +87,10 @@ class Ring:
             return False
         return True
 
-    def slot_for(self, place: int, turn: int) -> int:
-        """Where a port is to put its part of the frame that is so many after frame 0. It may be `NO_ROOM`."""
+    def slot_for(self, place: int, frame_number: int) -> int:
+        """Where a port is to put its part of this frame. It may be `NO_ROOM`."""
         lent, usual = self.lent[place], self.layout.usual_slots
-        for slot in range(turn % usual, len(lent), usual):
+        for slot in range(frame_number // self.layout.stride % usual, len(lent), usual):
             if not lent[slot]:
                 return slot
         slot = int(lent.argmin())
