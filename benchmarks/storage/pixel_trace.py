@@ -72,7 +72,7 @@ class Trace:
 
         async def noted_append(log, batches):
             await append(log, batches)
-            note(Point.SYNCED, [batch.records() for batch in batches])
+            note(Point.SYNCED, [batch.without_pixels().records() for batch in batches])
 
         async def noting_limits(copies):
             async with asyncio.TaskGroup() as tasks:
