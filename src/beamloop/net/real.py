@@ -26,7 +26,14 @@ from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
 from beamloop.net.scheduling import thread_times_s, time_asleep
 from beamloop.net.transport.bulk import open_bulk
 from beamloop.net.transport.channel import Channel, TlsChannel
-from beamloop.net.transport.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
+from beamloop.net.transport.sockets import (
+    is_loopback,
+    is_own,
+    listening_socket,
+    send_unpaced,
+    tune,
+    tune_for_frames,
+)
 from beamloop.net.transport.stream import StreamConnection
 from beamloop.net.transport.threaded_receiver import DigestingConnection
 from beamloop.net.trust import handshake
@@ -118,6 +125,8 @@ class RealHost:
                 tune(sock)
                 if threaded:
                     tune_for_frames(sock)
+                elif bulk and address not in self._far:
+                    send_unpaced(sock)
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
                     experiment_folder = self.folder and self.folder.parent

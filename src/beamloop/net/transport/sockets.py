@@ -131,9 +131,16 @@ def undelivered_bytes(sock: socket.socket) -> float:
         return math.inf
 
 
-def tune_for_frames(sock: socket.socket) -> None:
-    """Call it before connecting or accepting: a connection that began under BBR is paced for ever."""
-    # These connections stay inside the hutch, where pacing only costs time. Reno is always permitted.
+def send_unpaced(sock: socket.socket) -> None:
+    """For pixels within a site. Call it before connecting: a connection that began under BBR is paced for ever.
+
+    BBR takes a reader that is short of processor time for a narrow network. Reno is always permitted.
+    """
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
+def tune_for_frames(sock: socket.socket) -> None:
+    """Call it before connecting or accepting."""
+    send_unpaced(sock)
     for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
         sock.setsockopt(socket.SOL_SOCKET, option, FRAME_BUFFER_BYTES)
