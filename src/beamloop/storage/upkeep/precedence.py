@@ -10,10 +10,6 @@ from beamloop.net.host import Host
 from beamloop.storage.space import Space
 
 SHORTAGE_LASTS_S = 2.0
-# A save takes about 20 ms. One that is this slow, and far slower than they have been, has queued somewhere.
-SLOW_SAVE_S, SLOW_SAVE_FACTOR = 0.12, 4
-SLOW_SAVES = 8  # In a row. A partner that falls silent makes a few slow, and is then passed over.
-_FORGET_QUICKEST_S = 600.0
 
 
 class Precedence:
@@ -22,8 +18,6 @@ class Precedence:
     def __init__(self, host: Host, space: Space) -> None:
         self._host, self._space = host, space
         self._last_sign_at = -math.inf
-        self._slow_saves = 0
-        self._quickest = float("inf"), 0.0  # A save's time, and when.
 
     @property
     def short(self) -> bool:
@@ -36,12 +30,3 @@ class Precedence:
 
     def note_shortage(self) -> None:
         self._last_sign_at = self._host.now()
-
-    def note_save(self, took_s: float) -> None:
-        now = self._host.now()
-        if took_s < self._quickest[0] or now > self._quickest[1] + _FORGET_QUICKEST_S:
-            self._quickest = took_s, now
-        slow = took_s > max(SLOW_SAVE_S, SLOW_SAVE_FACTOR * self._quickest[0])
-        self._slow_saves = self._slow_saves + 1 if slow else 0
-        if self._slow_saves >= SLOW_SAVES:
-            self.note_shortage()
