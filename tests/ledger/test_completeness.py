@@ -19,7 +19,8 @@ from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.data_sets import data_set_of, divided_into_data_sets
+from beamloop.ledger.data_set_index import data_set_of
+from beamloop.ledger.data_sets import divided_into_data_sets
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
@@ -203,11 +204,14 @@ def test_a_knob_that_is_not_mere_alignment_separates_data_sets(monkeypatch):
 @pytest.mark.parametrize("change", [{"min_peaks": 20.0}, {"mask": "new.h5"}])
 def test_a_change_of_the_reduction_starts_no_new_data_set(change):
     settings = {"delay_ps": 1.0}, {"delay_ps": 1.0} | change
-    entries_by_epoch = [
-        SimpleNamespace(epoch=Epoch(0, "steady", 0, 0, None, setting)) for setting in settings
-    ]
-    found = data_set_of(entries_by_epoch[1], entries_by_epoch, InstrumentConfig("counter:1"))
-    assert (found.entries_by_epoch, found.knobs) == (entries_by_epoch, {"delay_ps": 1.0})
+    epochs = [Epoch(n, "steady", 1, n, n + 1, setting) for n, setting in enumerate(settings)]
+    found = data_sets_of(epochs, InstrumentConfig("counter:1"))[1]
+    assert (found.numbers.tolist(), found.knobs) == ([*range(len(epochs))], {"delay_ps": 1.0})
+
+
+def data_sets_of(epochs, instrument):
+    (join := EpochJoin(Grid.at(100), READER)).apply_map(epochs, None)
+    return [data_set_of(epoch_entries, join, instrument) for epoch_entries in join.entries_by_epoch]
 
 
 def test_no_beam_time_is_given_from_a_prediction_for_another_distance(monkeypatch):
@@ -226,7 +230,7 @@ def test_no_beam_time_is_given_from_a_prediction_for_another_distance(monkeypatc
 
 def test_a_tags_share_of_the_frames_to_come_is_that_of_the_newest_and_not_of_the_whole_stay():
     sample = crystals.CrystalSample("on")
-    sample.stretches = {(0, n): crystals.Stretch(0, 1.0, 1000, 500 if n < 8 else 50) for n in range(10)}
+    sample.stretches = {(0, n): crystals.Stretch(None, 1.0, 1000, 500 if n < 8 else 50) for n in range(10)}
     assert (sample.tag_share(), sample.tag_share(service.LATEST_INDEXED)) == (0.41, 0.05)
 
 
@@ -283,15 +287,11 @@ def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export(dela
         "", knobs={"delay": KnobConfig(limits=(0, 10), tolerance=1.0, manual=True, start=0)}
     )
     epochs = [Epoch(n, "steady", 0, n, n + 1, {"delay": float(it)}) for n, it in enumerate(delays)]
-    entries_by_epoch = [SimpleNamespace(epoch=it) for it in epochs]
+    found = data_sets_of(epochs, instrument)
     for exported in divided_into_data_sets(epochs, instrument):
         for epoch in exported:
-            assert [
-                it.epoch
-                for it in data_set_of(
-                    entries_by_epoch[epoch.number], entries_by_epoch, instrument
-                ).entries_by_epoch
-            ] == exported
+            assert [epochs[number] for number in found[epoch.number].numbers] == exported
+        assert all(0 <= epoch.setting["delay"] - exported[0].setting["delay"] + 1 <= 2 for epoch in exported)
 
 
 def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monkeypatch):
@@ -301,7 +301,7 @@ def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monk
         await asyncio.sleep(3)
         await at_rest(shift)
         later = Epoch(9, "steady", 9, 0, None, {}, cell=lower)
-        monkeypatch.setattr("beamloop.ledger.data_sets.newest_of_sample", lambda *_: later, raising=False)
+        monkeypatch.setattr("beamloop.ledger.data_set_index.newest_of_sample", lambda *_: later)
         assert (await until(shift, lambda it: it.state == "current")).predicted.symmetry == "P 4"
 
     Shift(2, story).play()
@@ -310,12 +310,12 @@ def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monk
 def test_a_transition_back_to_a_sample_is_in_that_samples_data_set():
     other = Cell.from_space_group((64, 64, 45, 90, 90, 90), "P43").text()
     story = ("steady", "a", ""), ("steady", "b", other), ("transition", "a", other)
-    entries_by_epoch = [
-        SimpleNamespace(epoch=Epoch(n, kind, 1, n, n + 1, {"sample": sample}, cell=cell))
+    epochs = [
+        Epoch(n, kind, 1, n, n + 1, {"sample": sample}, cell=cell)
         for n, (kind, sample, cell) in enumerate(story)
     ]
-    first, _, back = (data_set_of(it, entries_by_epoch, InstrumentConfig("")) for it in entries_by_epoch)
-    assert back == first
+    first, _, back = data_sets_of(epochs, InstrumentConfig(""))
+    assert (back.key, back.numbers.tolist()) == (first.key, [0])
 
 
 def test_a_failure_does_not_outlast_its_cell_file():

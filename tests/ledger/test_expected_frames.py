@@ -19,6 +19,6 @@ def test_they_count_at_the_rate_of_the_hutch_or_else_of_the_other_epochs(at_hutc
     while at_hutch and (chosen := judge.hutch.choose(100)):
         judge.hutch.note(*chosen, np.full(len(chosen[1]), 2.0).tolist())
     judge.note(join.fold())
-    indexed, expected = indexed_and_expected(join.entries_by_epoch, judge)
+    indexed, expected = indexed_and_expected(np.arange(len(join.entries_by_epoch)), judge)
     assert indexed == is_indexable(HITS[0]).sum()
     assert expected - indexed == pytest.approx(index_rate * len(HITS[2]), rel=0.03)

@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from beamloop.api.recent import Recent
 from beamloop.api.wording.quality_wording import worded_merge
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.quality.queries import QualityQuery
 from beamloop.ledger.quality.service import QualityService
@@ -20,8 +22,18 @@ from beamloop.model.entries import SLICE, Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
 from beamloop.model.quality import ANCHOR_FRAMES
-from beamloop.refine.quality.merger import Merger, _Order
-from beamloop.refine.quality.protocol import AskMergePlans, Figures, MergePlans
+from beamloop.refine.quality.epoch_list import EpochList
+from beamloop.refine.quality.merger import Merger
+from beamloop.refine.quality.order import Order
+from beamloop.refine.quality.protocol import (
+    BLOCK_EPOCHS,
+    EPOCH_ROW,
+    AskDataSetPlans,
+    DataSetPlans,
+    Extent,
+    Figures,
+    block_digests,
+)
 from tests.ledger.hutch import CELL, RATE_HZ, READER
 
 
@@ -35,12 +47,18 @@ class Ledger:
         )
         members = SimpleNamespace(members=SimpleNamespace(known=SimpleNamespace(read=list)))
         self._service = QualityService(
-            SimpleNamespace(now=lambda: self.now, unix_time=lambda: 0, membership=members),
+            SimpleNamespace(now=lambda: self.now, membership=members),
             SimpleNamespace(nodes=lambda role: [SimpleNamespace(name=name) for name in "ab"]),
             SimpleNamespace(join=join, instrument=InstrumentConfig("")),
             lambda: self.is_active,
         )
+        self.join = join
         self.ask(0)
+
+    def change(self, number, **fields):
+        epoch_entries = self.join.entries_by_epoch[number]
+        epoch_entries.epoch = replace(epoch_entries.epoch, **fields)
+        self.join.columns.outdate([number])
 
     def ask(self, epoch, mtz=False, **aim):
         answer, [payload] = asyncio.run(self._service._answer(QualityQuery(epoch, Aim(**aim), mtz), None))
@@ -53,15 +71,15 @@ class Ledger:
             assert len(answer.figures.mtz) < 16 << 20
             return SimpleNamespace(message=await self._service._take(answer, memoryview(payload)))
 
-        for plan in asyncio.run(self._service._plans(AskMergePlans("a", {}), None)).plans:
-            order = _Order(plan, SimpleNamespace(exchange=exchange), "a")
+        for plan in asyncio.run(self._service._plans(AskDataSetPlans("a", {}), None)).plans:
+            order = Order(plan, SimpleNamespace(exchange=exchange), "a")
             for question in plan.questions:
                 asyncio.run(order.report(plan, question, Figures(frames, mtz=mtz, **figures), is_whole))
         return order
 
     def plans(self, broker, held=(), after_s=0.5, has_workers=True):
         self.now += after_s
-        ask = AskMergePlans(broker, dict.fromkeys(held, 0), has_workers)
+        ask = AskDataSetPlans(broker, dict.fromkeys(held, 0), has_workers)
         return [plan.key for plan in asyncio.run(self._service._plans(ask, None)).plans]
 
     def first_plans(self, broker):
@@ -98,7 +116,7 @@ def test_a_merge_leaves_a_broker_without_workers_for_one_that_has_some():
 
 @pytest.fixture
 def crystals(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.quality.service.progress", lambda _: (0, 5))
+    monkeypatch.setattr("beamloop.ledger.data_set_index.mergeable", lambda _: 5)
 
 
 def test_more_data_sets_than_are_merged_at_once_take_turns(crystals):
@@ -130,13 +148,13 @@ def test_a_merge_that_keeps_failing_says_why_until_it_succeeds(crystals):
 
 def test_a_broker_that_holds_an_unknown_epoch_still_gets_its_other_plans():
     keys = (ledger := Ledger()).first_plans("a")
-    answer = asyncio.run(ledger._service._plans(AskMergePlans("a", {"other": 7}), None))
+    answer = asyncio.run(ledger._service._plans(AskDataSetPlans("a", {"other": 7}), None))
     assert [plan.key for plan in answer.plans] == keys
 
 
 def test_a_broker_learns_the_members_from_its_plans():
     async def call(*_, **__):
-        return MergePlans([], "the members")
+        return DataSetPlans([], "the members")
 
     learnt = []
     host = SimpleNamespace(name="a", membership=SimpleNamespace(members=SimpleNamespace(learn=learnt.append)))
@@ -163,9 +181,8 @@ def test_an_answer_is_shared_only_by_those_who_asked_before_it_was_made():
 
 def test_a_version_that_is_used_again_for_another_geometry_is_merged_anew(crystals):
     (ledger := Ledger()).first_plans("a")
-    epoch_entries = ledger._service._epoch_entries(0)
     for geometry in "first", "after the store was rolled back":
-        epoch_entries.epoch = replace(epoch_entries.epoch, indexing=Indexing(1, geometry=geometry))
+        ledger.change(0, indexing=Indexing(1, geometry=geometry))
         report = ledger.ask(0)[0]
         assert (report.state, report.integrated) == ("working", 0)
         ledger.merge_all()
@@ -197,18 +214,19 @@ def test_no_file_outlasts_its_anchors(crystals):
 
 
 @pytest.mark.parametrize(("shed_in", "waits"), [(0, True), (1, True), (2, False)])
-def test_no_file_is_given_while_backfill_may_change_the_anchors(crystals, shed_in, waits):
+def test_no_file_is_given_while_backfill_may_change_the_anchors(crystals, monkeypatch, shed_in, waits):
     (ledger := Ledger()).first_plans("a")
-    slices, listing = np.zeros(3, SLICE), ledger._service._listing
+    slices = np.zeros(3, SLICE)
     slices["hits"] = slices["refined"] = slices["indexed"] = ANCHOR_FRAMES // 2
-    epoch_entries = SimpleNamespace(
-        epoch=ledger._service._epoch_entries(0).epoch, grid=Grid.at(RATE_HZ), slices=slices, left_out=()
+    monkeypatch.setattr(EpochEntries, "slices", slices)
+    monkeypatch.setattr(
+        EpochEntries, "totals", property(lambda _: {it: slices[it].sum() for it in SLICE.names})
     )
-    listing.anchors, listing._entries_of_epochs = lambda _: (), lambda _: [epoch_entries]
+    ledger._service._listing.anchors = lambda _: ()
     ledger.ask(0, mtz=True)
     for shed in 1, 0:
         slices["hits"][shed_in] = slices["refined"][shed_in] + shed
-        epoch_entries.totals = {name: slices[name].sum() for name in SLICE.names}
+        ledger.change(0)
         ledger.merge_all(b"file", quality=SimpleNamespace(ambiguity="resolved"))
         report, mtz = ledger.ask(0, mtz=True)
         expected = (b"", True, {0}) if waits and shed else (b"file", False, set())
@@ -243,8 +261,7 @@ def test_a_merge_that_has_begun_again_gives_no_file_of_less_than_was_shown(cryst
     for frames, is_whole, file in (2, False, b""), (3, False, b""), (4, False, b"file"), (3, True, b"file"):
         ledger.merge_all(b"file", frames, is_whole)
         assert ledger.ask(0, mtz=True)[1] == file
-    epoch_entries = ledger._service._epoch_entries(0)
-    epoch_entries.epoch = replace(epoch_entries.epoch, indexing=Indexing(1))
+    ledger.change(0, indexing=Indexing(1))
     ledger.merge_all(b"file", 1, is_whole=False)
     assert ledger.ask(0, mtz=True)[1] == b"file"
 
@@ -258,24 +275,56 @@ def test_a_client_takes_no_file_of_less_than_an_earlier_ledger_showed(monkeypatc
 
 def test_an_earlier_data_set_is_merged_in_the_space_group_of_the_samples_newest_cell_file(crystals):
     ledger, lower = Ledger(delays=2), CELL.replace("P 43 21 2", "P 4")
-    first, second = map(ledger._service._epoch_entries, (0, 1))
-    first.epoch = replace(first.epoch, cell=lower)
+    ledger.change(0, cell=lower)
     ledger.ask(0)
     ledger.first_plans("a")
     for cell in lower, CELL:
-        second.epoch = replace(second.epoch, cell=cell)
+        ledger.change(1, cell=cell)
         assert ledger.ask(0)[0].state == "working"
         assert ledger.merge_all().plan.cell == cell and ledger.ask(0)[0].state == "current"
-    first.epoch = replace(first.epoch, indexing=Indexing(1), superseded=((Indexing(), CELL),))
+    ledger.change(0, indexing=Indexing(1), superseded=((Indexing(), CELL),))
     assert ledger.merge_all().plan.cell == lower
 
 
-@pytest.mark.xfail(strict=True, reason="Each plan is made anew from all of its epochs.")
-def test_a_plan_at_rest_does_not_read_every_epoch_again(monkeypatch):
-    ledger, read = Ledger(), []
-    epochs = [Epoch(n, "steady", 1, 10 * n, 10 * n + 10, {"delay": 0}) for n in range(1, 100)]
-    ledger._service._ledger_state.join.apply_map(epochs, None)
+def test_plans_and_answers_read_only_a_few_epochs(crystals, monkeypatch):
+    class Watched(list):
+        def __getitem__(self, number):
+            read.add(number)
+            return super().__getitem__(number)
+
+        __iter__ = None
+
+    monkeypatch.setattr("beamloop.ledger.quality.listing.mergeable_by_slice", lambda _: np.array([5]))
+    ledger, read = Ledger(), set()
+    epochs = [Epoch(n, "steady", 1, 10 * n, 10 * n + 10, {"delay": 0}) for n in range(1, 1000)]
+    ledger.join.apply_map(epochs[:-1], None)
     ledger.first_plans("a")
-    monkeypatch.setattr("beamloop.ledger.quality.service.progress", lambda it: read.append(it) or (0, 0))
-    ledger.plans("a")
-    assert len(read) < len(epochs)
+    ledger.join.apply_map(epochs[-1:], None)
+    ledger.join.entries_by_epoch = ledger.join.columns._entries_by_epoch = Watched(
+        ledger.join.entries_by_epoch
+    )
+    plan = ledger.merge_all().plan
+    assert ledger.ask(0)[0].indexed == 5000 and len(read) < 10
+    assert len(msgspec.msgpack.encode(replace(plan, cell="", anchors=()))) < 300
+
+
+def test_a_broker_asks_only_for_the_blocks_that_changed_and_drops_only_what_is_superseded():
+    rows = np.zeros(1000, EPOCH_ROW)
+    rows["number"], rows["count"] = 2 * np.arange(1000), np.arange(1000) % 2
+    rows["version"], rows["content"] = np.random.default_rng(0).integers(1 << 64, size=(2, 1000), dtype="u8")
+
+    def follow(rows):
+        blocks = known.outdated_blocks(block_digests(rows).tobytes())
+        superseded = known.replace(blocks, rows[np.isin(rows["number"] // BLOCK_EPOCHS, blocks)])
+        unmerged = list(known.unmerged)
+        known.unmerged.clear()
+        assert known.extent() == Extent.of(rows)
+        return blocks, superseded, unmerged
+
+    known = EpochList()
+    assert follow(rows) == ([*range(8)], [], [*range(2, 2000, 4)])
+    assert follow(rows) == ([], [], [])
+    rows["content"][200] += 1
+    rows["version"][401] += 1
+    assert follow(rows) == ([1, 3], [802], [400, 802])
+    assert follow(rows[:895]) == ([6, 7], [*range(1790, 2000, 2)], [])

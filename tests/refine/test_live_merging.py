@@ -21,20 +21,21 @@ from beamloop.model.records import FRAME_INFO
 from beamloop.model.results import Interval
 from beamloop.net.background import Background, BackgroundFailed
 from beamloop.refine.quality import integrating
+from beamloop.refine.quality.held_frames import HeldFrames
 from beamloop.refine.quality.merge_child import MergeChild
-from beamloop.refine.quality.protocol import LISTED, EpochLayout, EpochVersion, Hit, Job, Question
+from beamloop.refine.quality.protocol import LISTED, EpochLayout, Hit, Job, Question
 from beamloop.refine.quality.running_merge import RunningMerge
 from beamloop.science.cell import Cell
 from beamloop.science.indexing import Indexer
 from beamloop.science.integration import Intensities
-from beamloop.science.merging import Merge, choose_seed, quality, reference_from
+from beamloop.science.merging import Merge, SeedChoice, quality, reference_from
 from beamloop.science.reducer import Reducer
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth
 from beamloop.sim.scenario import parse_scenario
 from tests.science.stills import Sample
 
-EPOCH, QUESTION = EpochVersion(0, 1, 0, (0,)), Question(Aim(), None, False)
+EPOCH, QUESTION = 0, Question(Aim(), None, False)
 KILLS, HANGS = 1001, 1002  # Frame numbers.
 
 
@@ -109,25 +110,25 @@ def give(merge, stills, epoch=EPOCH, checksum=0, order=None):
         listed["frame"], listed["outcome_checksum"] = frames[frames // 100 == window], checksum
         lacking = merge.lacking(epoch, window, listed)
         parts = [stills.take(np.flatnonzero(frames == it)).to_bytes() for it in lacking["frame"]]
-        merge.add(epoch, window, lacking, msgspec.msgpack.encode(parts))
+        merge.add(epoch, window, 1, lacking, msgspec.msgpack.encode(parts))
         lacked += len(lacking)
     return lacked
 
 
 def at_once(stills, cell):
-    seed = stills.take(choose_seed(stills.crystals["run"], stills.crystals["frame"]))
+    seed = stills.take(SeedChoice(stills.crystals["run"], stills.crystals["frame"]).places)
     (merge := Merge(reference_from(seed, cell))).add(stills)
     return quality(merge)
 
 
 def test_the_figures_follow_only_from_the_frames_that_are_listed_last(tmp_path, monkeypatch):
-    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 40)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 40)
     sample = Sample("P4")
     stills, other = sample.stills(300)[0], sample.stills(300, noise=20.0)[0]
     with closing(RunningMerge(tmp_path)) as merge:
 
-        def figures(epoch=EPOCH):
-            return merge.figures([epoch], sample.cell.text(), QUESTION)
+        def figures():
+            return merge.figures(sample.cell.text(), QUESTION)
 
         for window in np.unique(stills.crystals["frame"] // 100).tolist()[::-1]:
             give(merge, stills, order=[window])
@@ -137,9 +138,27 @@ def test_the_figures_follow_only_from_the_frames_that_are_listed_last(tmp_path, 
         assert give(merge, fewer) == 0 and figures().quality == at_once(fewer, sample.cell)
         assert give(merge, stills) == 1 and figures().quality == at_once(stills, sample.cell)
         assert give(merge, other, checksum=1) == 300 and figures().quality == at_once(other, sample.cell)
-        again = replace(EPOCH, version=1)
-        assert figures(again).integrated == 0
-        assert give(merge, stills, again) == 300 and figures(again).quality == at_once(stills, sample.cell)
+        merge.drop([EPOCH])
+        assert figures().integrated == 0
+        assert give(merge, stills) == 300 and figures().quality == at_once(stills, sample.cell)
+
+
+def test_frames_that_go_are_subtracted_and_later_ones_need_no_new_seed(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 200)
+    stills, read, real = (sample := Sample("P4")).stills(390)[0], [], HeldFrames.read
+    first, second, third = (stills.take(np.arange(*span)) for span in ((0, 250), (250, 320), (320, 390)))
+    with closing(RunningMerge(tmp_path)) as merge:
+        give(merge, first), give(merge, second, epoch=2)
+        merge.figures(sample.cell.text(), QUESTION)
+        monkeypatch.setattr(HeldFrames, "read", lambda own, held: read.append(len(held)) or real(own, held))
+        with monkeypatch.context() as patch:
+            patch.delattr(HeldFrames, "every_frame")
+            give(merge, third, epoch=4)
+            assert merge.figures(sample.cell.text(), QUESTION).quality == at_once(stills, sample.cell)
+        merge.drop([2])
+        figures = merge.figures(sample.cell.text(), QUESTION)
+    assert figures.is_settled and figures.quality == at_once(Intensities.joined([first, third]), sample.cell)
+    assert sum(read) == 70 + 70
 
 
 def test_an_answer_for_other_frames_is_refused_and_a_missing_one_counts_as_broken(tmp_path):
@@ -150,9 +169,9 @@ def test_an_answer_for_other_frames_is_refused_and_a_missing_one_counts_as_broke
     )
     with closing(RunningMerge(tmp_path)) as merge:
         with pytest.raises(Corrupt):
-            merge.add(EPOCH, 0, listed, msgspec.msgpack.encode(parts[1:]))
-        merge.add(EPOCH, 0, listed, msgspec.msgpack.encode(parts[:1]))
-        figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
+            merge.add(EPOCH, 0, 1, listed, msgspec.msgpack.encode(parts[1:]))
+        merge.add(EPOCH, 0, 1, listed, msgspec.msgpack.encode(parts[:1]))
+        figures = merge.figures(sample.cell.text(), QUESTION)
     assert (figures.integrated, figures.broken) == (1, 1)
 
 
@@ -161,11 +180,11 @@ def test_a_nearly_full_disk_stops_the_merge_and_says_so(tmp_path, monkeypatch):
     with closing(RunningMerge(tmp_path)) as merge:
         taken = give(merge, stills, order=[0])
         with monkeypatch.context() as patch:
-            own_bytes = merge._file.tell()
+            own_bytes = merge._held._file.tell()
             patch.setattr("shutil.disk_usage", lambda _: (100 << 30, 100 << 30, own_bytes))
             with pytest.raises(Refused):
                 give(merge, stills)
-            figures = merge.figures([EPOCH], sample.cell.text(), QUESTION)
+            figures = merge.figures(sample.cell.text(), QUESTION)
         assert "nearly full" in figures.reason and figures.quality.crystals == taken
         assert give(merge, stills) == 60 - taken
 
@@ -174,8 +193,8 @@ def test_a_nearly_full_disk_stops_the_merge_and_says_so(tmp_path, monkeypatch):
 def test_a_large_merge_leaves_room_for_others(tmp_path, monkeypatch, own_gib, free_gib, stops):
     monkeypatch.setattr("shutil.disk_usage", lambda _: (250 << 30, 0, free_gib << 30))
     with closing(RunningMerge(tmp_path)) as merge:
-        merge._file.truncate(own_gib << 30)  # It is sparse.
-        assert ("nearly full" in merge._lack_of_room()) == stops
+        merge._held._file.truncate(own_gib << 30)  # It is sparse.
+        assert ("nearly full" in merge._held.lack_of_room()) == stops
 
 
 def test_a_small_merge_goes_on_in_the_last_gigabytes_of_a_large_disk(tmp_path, monkeypatch):
@@ -193,7 +212,7 @@ def test_a_merge_whose_child_has_died_does_not_go_on_with_an_empty_one(tmp_path)
             await asyncio.sleep(0.5)
             for _ in range(2):
                 with pytest.raises(BackgroundFailed):
-                    await merge.figures([EPOCH], "", QUESTION)
+                    await merge.figures("", QUESTION)
 
     asyncio.run(story())
 
@@ -218,13 +237,13 @@ def test_complete_data_with_unrelated_intensities_are_not_enough():
 
 
 def test_the_old_reference_answers_while_all_is_merged_again_in_steps(tmp_path, monkeypatch):
-    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 100)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 100)
     monkeypatch.setattr("beamloop.refine.quality.running_merge.STEP_BYTES", 1)
     stills, answers = (sample := Sample("P4")).stills(820)[0], []
     with closing(RunningMerge(tmp_path)) as merge:
         for count in 790, 820:
             give(merge, some := stills.take(np.arange(count)))
-            while not (figures := merge.figures([EPOCH], sample.cell.text(), QUESTION)).is_settled:
+            while not (figures := merge.figures(sample.cell.text(), QUESTION)).is_settled:
                 answers.append(figures.integrated)
             assert figures.integrated == count and figures.quality == at_once(some, sample.cell)
     assert answers == sorted(answers) and answers[0] < 790 and answers[-1] == 820

@@ -13,18 +13,18 @@ from scipy.spatial.transform import Rotation
 
 from beamloop.api.wording.completeness_wording import _merged_answer
 from beamloop.model.completeness import Aim
-from beamloop.refine.quality.protocol import LISTED, EpochVersion, Question
+from beamloop.refine.quality.protocol import Question
 from beamloop.refine.quality.running_merge import RunningMerge
 from beamloop.science.integration import Intensities
 from beamloop.science.merging import reference_from
-from tests.refine.test_live_merging import EPOCH, at_once, give
+from tests.refine.test_live_merging import at_once, give
 from tests.science.stills import WAVELENGTH_A, Sample
 
 
 def settled(folder, stills, cell, **options):
     with closing(RunningMerge(folder, **options)) as merge:
         give(merge, stills)
-        while not (figures := merge.figures([EPOCH], cell.text(), Question(Aim(), None, True))).is_settled:
+        while not (figures := merge.figures(cell.text(), Question(Aim(), None, True))).is_settled:
             pass
     (path := folder / "merged.mtz").write_bytes(figures.mtz)
     return figures.quality, gemmi.read_mtz_file(str(path))
@@ -45,7 +45,7 @@ def test_the_polarisation_reaches_the_merge(tmp_path):
 
 
 def test_the_merge_reaches_further_once_the_detector_has_moved_closer(tmp_path, monkeypatch):
-    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 200)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 200)
     stills = (sample := Sample("P4")).stills(700)[0]
     owners = np.repeat(np.arange(700), stills.crystals["n_reflections"])
     lengths = np.linalg.norm(stills.reflections["hkl"] @ np.linalg.inv(sample.cell.basis).T, axis=1)
@@ -100,16 +100,14 @@ def test_a_data_set_keeps_its_indexing_while_it_grows(group, monkeypatch):
 
 @pytest.mark.parametrize("group", ["P6", "P3"])
 def test_all_data_sets_of_a_sample_have_the_indexing_of_its_anchors(tmp_path, group):
-    stills, listed, columns = (sample := Sample(group)).stills(640)[0], np.zeros(32, LISTED), []
-    listed["frame"] = stills.crystals["frame"][:32]
+    stills, columns = (sample := Sample(group)).stills(640)[0], []
     anchors = msgspec.msgpack.encode([stills.take(np.array([n])).to_bytes() for n in range(32)])
     for first in range(0, 441, 40):
         with closing(RunningMerge(tmp_path)) as merge:
-            give(merge, stills.take(np.arange(first, first + 200)), later := EpochVersion(2, 1, 0, (0,)))
-            ask = partial(merge.figures, [later], sample.cell.text(), Question(Aim(), None, True))
+            give(merge, stills.take(np.arange(first, first + 200)))
+            ask = partial(merge.figures, sample.cell.text(), Question(Aim(), None, True))
             ask()
-            merge.add(EPOCH, -1, listed, anchors)
-            merge.anchor([(EPOCH, -1)])
+            merge.anchor([anchors])
             figures = ask()
         assert (figures.integrated, figures.broken) == (200, 0)
         (path := tmp_path / "merged.mtz").write_bytes(figures.mtz)
@@ -127,14 +125,14 @@ def test_a_doubt_about_the_symmetry_is_not_blamed_on_the_aim():
 
 def test_many_space_groups_that_are_asked_about_in_turn_are_all_merged(tmp_path, monkeypatch):
     monkeypatch.setattr("beamloop.refine.quality.running_merge.STEP_BYTES", 1)
-    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 50)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 50)
     questions = [
         Question(Aim(space_group=it), None, False) for it in ("P422", "P4212", "P4122", "P43212", "P4")
     ]
     with closing(RunningMerge(tmp_path)) as merge:
         give(merge, (sample := Sample("P422")).stills(300)[0])
         for _ in range(4):
-            figures = [merge.figures([EPOCH], sample.cell.text(), it, questions) for it in questions]
+            figures = [merge.figures(sample.cell.text(), it, questions) for it in questions]
     assert all(it.is_settled for it in figures)
 
 
@@ -149,7 +147,7 @@ def at_distances(sample, each, limits_a):
 
 
 def test_the_order_of_three_distances_changes_neither_the_aim_nor_the_intensities(tmp_path, monkeypatch):
-    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 300)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 300)
     stills = at_distances(sample := Sample("P422"), 400, (4.5, 3.4, 2.6))
     figures, mtz = settled(tmp_path, stills, sample.cell)
     stills.crystals["frame"] = stills.crystals["frame"][::-1]
@@ -162,7 +160,7 @@ def test_the_order_of_three_distances_changes_neither_the_aim_nor_the_intensitie
 
 
 def test_a_weak_beginning_does_not_leave_the_indexing_unresolved(monkeypatch):
-    monkeypatch.setattr("beamloop.science.merging.seed.SEED_FRAMES", 400)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 400)
     stills = (sample := Sample("P4")).stills(1600)[0]
     weak = stills.reflections[: stills.starts[400]]
     weak["intensity"], weak["sigma"] = np.random.default_rng(0).normal(0, 8, len(weak)), 8

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from beamloop.errors import Unreachable
 from beamloop.refine import broker_node
 from beamloop.refine.quality.archive_reader import PixelReader
+from beamloop.refine.quality.data_set_merge import DataSetMerge
 from beamloop.refine.quality.merge_child import MergeChild
 from benchmarks.centre import centre_load
 from benchmarks.centre.centre_merge import MergingSurge, merge_parser
@@ -50,6 +51,23 @@ def test_a_frame_is_integrated_again_when_another_outcome_wins(surge):
         await asyncio.sleep(5)
         assert surge.read[frame] == other.details.tobytes()
 
+    surge.tell(story)
+
+
+def test_a_new_ledger_makes_the_broker_list_no_window_again(surge, monkeypatch):
+    async def listed(merge, epoch, window):
+        windows.append(window)
+        return await real(merge, epoch, window)
+
+    async def story():
+        newest, before = max(windows), surge.reports[-1][1]
+        windows.clear()
+        surge.world.kill(surge.leader())
+        await asyncio.sleep(8)
+        assert surge.reports[-1][1].integrated > before.indexed and min(windows) >= newest - 3
+
+    windows, real = [], DataSetMerge._listed
+    monkeypatch.setattr(DataSetMerge, "_listed", listed)
     surge.tell(story)
 
 

@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from beamloop.errors import Corrupt, InputError
+from beamloop.errors import InputError
 from beamloop.model.completeness import Aim
 from beamloop.science.cell import Cell, read_cell
 from beamloop.science.indexing import Indexer
 from beamloop.science.integration import Integrator, Intensities
-from beamloop.science.merging import Merge, Reference, choose_seed, mtz_bytes, quality, reference_from
+from beamloop.science.merging import Merge, Reference, SeedChoice, mtz_bytes, quality, reference_from
 from beamloop.science.merging import seed as seeds
 from beamloop.science.merging.merge import Merged
 from beamloop.science.pixels import MASKED
@@ -69,7 +69,11 @@ def test_a_faint_signal_in_part_of_the_real_cpv_stream_does_not_doubt_its_true_g
     assert "lack the symmetry" not in reference.symmetry_advice
 
 
-def test_the_merge_depends_on_neither_the_order_nor_repeats_nor_the_split_among_machines():
+def state_of(merge):
+    return {tag: (merge.sums[tag].tobytes(), merge.tallies[tag].tobytes()) for tag in merge.sums}
+
+
+def test_the_merge_depends_on_neither_the_order_nor_the_split_nor_what_was_removed():
     sample, random = sample_of("P4"), np.random.default_rng(0)
     stills = sample.stills(300, tags=(0, 1))[0]
     whole, _ = merged(stills, sample.cell)
@@ -78,30 +82,42 @@ def test_the_merge_depends_on_neither_the_order_nor_repeats_nor_the_split_among_
     reference, total = msgspec.msgpack.decode(sent, type=Reference), Merge(whole.reference)
     for own in np.array_split(random.permutation(300), 3):
         part = Merge(reference)
-        for batch in [*np.array_split(own, 7), np.repeat(own[:30], 2)]:
-            part.add(stills.take(np.concatenate([batch, batch[:2]])))
-            part = Merge.from_bytes(part.to_bytes(), reference)  # As after a restart.
+        for batch in np.array_split(own, 7):
+            part.add(stills.take(batch))
         total.absorb(part)
-    assert total.to_bytes() == whole.to_bytes() and quality(total) == quality(whole)
-    assert mtz_bytes(total) == mtz_bytes(whole) and len(total.frames) == quality(total).crystals == 300
+    total.add(others := sample.stills(50, tags=(1, 2))[0])
+    (removed := Merge(reference)).add(others)
+    total.remove(removed)
+    assert state_of(total) == state_of(whole) and quality(total) == quality(whole)
+    assert mtz_bytes(total) == mtz_bytes(whole) and quality(total).crystals == 300
 
 
 def test_merges_that_cannot_be_combined_are_refused_unchanged():
     sample = sample_of("P4")
     stills = sample.stills(100)[0]
     merge, _ = merged(first(stills, 60), sample.cell)
-    before, overlapping = merge.to_bytes(), Merge(merge.reference)
-    overlapping.add(stills.take(np.arange(59, 100)))
-    other, _ = merged(stills.take(np.arange(60, 100)), sample.cell)
-    with pytest.raises(InputError, match="count twice"):
-        merge.absorb(overlapping)
-    with pytest.raises(InputError, match="different references"):
-        merge.absorb(other)
-    with pytest.raises(InputError, match="another reference"):
-        Merge.from_bytes(before, other.reference)
-    with pytest.raises(Corrupt):
-        Merge.from_bytes(before[:900] + bytes([before[900] ^ 1]) + before[901:], merge.reference)
-    assert merge.to_bytes() == before
+    before, (other, _) = state_of(merge), merged(stills.take(np.arange(60, 100)), sample.cell)
+    for combine in merge.absorb, merge.remove:
+        with pytest.raises(InputError, match="different references"):
+            combine(other)
+    assert state_of(merge) == before
+
+
+def test_a_seed_is_said_to_stay_only_if_choosing_again_gives_the_same(monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 100)
+    random, count = np.random.default_rng(0), 6000
+    frames = np.argsort(np.arange(count) + random.exponential(20, count))
+    reaches, runs = (
+        (0.3 + 0.1 * (frames > 4300) + 0.1 * (frames > 5500) + random.normal(0, 0.004, count)).astype("f4"),
+        frames // 1000,
+    )
+    choice, choices = SeedChoice(runs[:10], frames[:10], reaches[:10]), 0
+    for end in range(20, count + 1, 10):
+        afresh = SeedChoice(runs[:end], frames[:end], reaches[:end])
+        if not choice.stays_with(runs[end - 10 : end], frames[end - 10 : end], reaches[end - 10 : end]):
+            choice, choices = afresh, choices + 1
+        assert choice.places.tolist() == afresh.places.tolist()
+    assert len(choice.places) == 300 and choices < count / 10 / 4
 
 
 def test_a_seed_of_large_crystals_is_cut_short_whatever_its_order(monkeypatch):
@@ -117,14 +133,14 @@ def test_the_seed_depends_only_on_the_set_and_changes_seldom(monkeypatch):
 
     def seed(count):
         order = random.permutation(count)
-        return set(order[choose_seed(runs[order], frames[order])].tolist())
+        return set(order[SeedChoice(runs[order], frames[order]).places].tolist())
 
     assert seed(500) == set(range(500)) and seed(2000) == seed(3999) == set(range(2000))
     for first, last in (4000, 7999), (8000, 15_999), (16_000, 31_999), (32_000, 40_000):
         assert seed(first - 1) != seed(first) == seed(last)
         assert len(seed(first)) == 2000 and max(seed(first)) > first - 1000
 
-    monkeypatch.setattr(seeds, "SEED_GROWTH", 8)
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_GROWTH", 8)
     assert seed(500) == set(range(500)) and seed(2000) == seed(15_999) == set(range(2000))
     assert seed(16_000) == seed(40_000) and len(seed(16_000)) == 2000 and max(seed(16_000)) > 15_000
 

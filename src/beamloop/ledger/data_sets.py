@@ -7,108 +7,78 @@ A stretch that a person has left out is in no data set.
 
 import math
 import zlib
-from collections.abc import Callable, Container, Hashable, Iterator, Sequence
-from functools import lru_cache
-from typing import NamedTuple
+from collections.abc import Callable, Hashable, Iterator, Sequence
 
 import msgspec
 import numpy as np
 
-from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_position
+from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.epoch_map import geometry_name
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Spans
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.records import Table
 from beamloop.verdicts.shift.comparability import cell_name
 
-
-class DataSet(NamedTuple):
-    sample: tuple[object, str]  # Its name, and that of its cell.
-    knobs: dict[str, float | str]  # The other knobs that separate data sets, as its first epoch had them.
-    entries_by_epoch: list[EpochEntries]  # Its steady epochs, oldest first. There may be none yet.
-
-    @property
-    def key(self) -> tuple[object, ...]:
-        """A name for it, which does not change when it gains epochs."""
-        return *self.sample, *sorted(self.knobs.items())
-
-    @property
-    def left_out(self) -> tuple[tuple[int, Spans], ...]:
-        """Each epoch that has stretches left out, with those."""
-        return tuple(
-            (epoch_entries.epoch.number, epoch_entries.left_out)
-            for epoch_entries in self.entries_by_epoch
-            if epoch_entries.left_out
-        )
+Sample = tuple[object, str]
+"""Its name, and that of its cell."""
 
 
-def data_set_of(
-    epoch_entries: EpochEntries, entries_by_epoch: Sequence[EpochEntries], instrument: InstrumentConfig
-) -> DataSet:
-    """The data set of one epoch, as far as it lies among these. For a transition, it is the one of its targets."""
-    epoch = _with_its_samples_cell(epoch_entries.epoch, epochs := [it.epoch for it in entries_by_epoch])
-    numbers = _numbers_with(epoch, epochs, instrument)
-    members = [it for it in entries_by_epoch if it.epoch.number in numbers]
-    return DataSet(
-        _sample(epoch), separating_knobs((members or [epoch_entries])[0].epoch, instrument), members
-    )
+class Division:
+    """Divides steady epochs, oldest first, into data sets. A data set is named by the number of its first epoch.
 
+    An epoch joins the oldest data set whose first epoch had each of its knobs within that knob's tolerance.
+    """
 
-def _with_its_samples_cell(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
-    """A transition has the name of the sample that comes, but the cell of the one that goes."""
-    if epoch.kind == "steady":
-        return epoch
-    before = (it for it in reversed(epochs) if it.kind == "steady" and it.number < epoch.number)
-    last = next((it for it in before if it.setting.get("sample") == epoch.setting.get("sample")), epoch)
-    return msgspec.structs.replace(epoch, cell=last.cell)
+    def __init__(self, instrument: InstrumentConfig) -> None:
+        self._instrument = instrument
+        # By all that must be equal: a row for each data set, with its first epoch's number and then its knobs' values.
+        self._firsts: dict[tuple[Sample, Hashable], Table] = {}
 
+    def add(self, epoch: Epoch) -> int:
+        """Returns its data set, which may be a new one."""
+        if (first := self.first_of(epoch)) is not None:
+            return first
+        key, values = self._described(epoch)
+        row = np.array([[epoch.number, *values.values()]], float)
+        self._firsts[key] = np.vstack([self._firsts.get(key, row[:0]), row])
+        return epoch.number
 
-def epochs_with(epoch_entries: EpochEntries, join: EpochJoin, instrument: InstrumentConfig) -> Table:
-    """The numbers of the epochs in this one's data set. Of epochs that are exactly alike, it looks at only one."""
-    kinds = join.columns.codes(_kind_without(frozenset(_ignored(instrument))))
-    firsts = np.full(kinds.max() + 1, len(kinds) - 1)
-    np.minimum.at(firsts, kinds, np.arange(len(kinds)))
-    examples = [join.entries_by_epoch[n].epoch for n in np.unique(firsts).tolist()]
-    return np.flatnonzero(
-        np.isin(firsts, list(_numbers_with(epoch_entries.epoch, examples, instrument)))[kinds]
-    )
+    def first_of(self, epoch: Epoch) -> int | None:
+        """The data set that an epoch with this setting belongs to, if there is one yet."""
+        key, values = self._described(epoch)
+        if (rows := self._firsts.get(key)) is None:
+            return None
+        knobs = self._instrument.knobs
+        tolerances = [knobs[name].tolerance if name in knobs else 0.0 for name in values]
+        near = np.flatnonzero((abs(rows[:, 1:] - list(values.values())) <= tolerances).all(axis=1))
+        return int(rows[near[0], 0]) if len(near) else None
 
+    def firsts_of(self, is_wanted: Callable[[Sample], bool]) -> Table:
+        """The data sets of these samples."""
+        firsts = [rows[:, 0] for (sample, _), rows in self._firsts.items() if is_wanted(sample)]
+        return np.concatenate([[], *firsts]).astype(np.int64)
 
-def _numbers_with(epoch: Epoch, epochs: Sequence[Epoch], instrument: InstrumentConfig) -> set[int]:
-    """Those of the `epochs` in this one's data set, as `divided_into_data_sets` has it."""
-    is_near = _belongs_with(epoch, instrument)
-    if not (first := next(filter(is_near, epochs), None)):
-        return set()
-    # Only if an earlier data set is near enough to have taken some of them must all be divided, which is slow.
-    if next(filter(_belongs_with(first, instrument, tolerances_apart=2.01), epochs)) is first:
-        members = list(filter(_belongs_with(first, instrument), epochs))
-    else:
-        members = next((it for it in divided_into_data_sets(epochs, instrument) if is_near(it[0])), [])
-    return {it.number for it in members}
+    def forget_from(self, number: int) -> None:
+        """As if the epochs from this one on had not been added."""
+        self._firsts = {key: rows[rows[:, 0] < number] for key, rows in self._firsts.items()}
 
-
-@lru_cache(maxsize=8)
-def _kind_without(ignored: frozenset[str]) -> Callable[[EpochEntries], Hashable]:
-    """A function that gives all of an epoch that decides on its data set."""
-
-    def kind(epoch_entries: EpochEntries) -> Hashable:
-        knobs = _without(epoch_entries.epoch, ignored)
-        return epoch_entries.epoch.kind, *sample_of(epoch_entries), *knobs.items()
-
-    kind.__qualname__ = f"kind without {sorted(ignored)}"  # Its column is saved under this name.
-    return kind
+    def _described(self, epoch: Epoch) -> tuple[tuple[Sample, Hashable], dict[str, float]]:
+        knobs = sorted(separating_knobs(epoch, self._instrument).items())
+        names = tuple((name, value) if isinstance(value, str) else name for name, value in knobs)
+        return (sample_and_cell(epoch), names), {
+            name: value for name, value in knobs if not isinstance(value, str)
+        }
 
 
 def divided_into_data_sets(epochs: Sequence[Epoch], instrument: InstrumentConfig) -> Iterator[list[Epoch]]:
     """The steady epochs of each data set, oldest first."""
-    rest = {epoch.number: epoch for epoch in epochs if epoch.kind == "steady"}
-    while rest:
-        belongs = _belongs_with(next(iter(rest.values())), instrument)
-        yield [rest.pop(epoch.number) for epoch in list(rest.values()) if belongs(epoch)]
+    division, by_first = Division(instrument), dict[int, list[Epoch]]()
+    for epoch in epochs:
+        if epoch.kind == "steady":
+            by_first.setdefault(division.add(epoch), []).append(epoch)
+    return iter(by_first.values())
 
 
 def newest_of_sample(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
@@ -116,8 +86,8 @@ def newest_of_sample(epoch: Epoch, epochs: Sequence[Epoch]) -> Epoch:
 
     `epochs` are oldest first. If `reindex` gave `epoch` a cell file, it keeps that until the sample gets another.
     """
-    sample = _sample(epoch)
-    alike = (it for it in reversed(epochs) if it.kind == "steady" and _sample(it) == sample)
+    sample = sample_and_cell(epoch)
+    alike = (it for it in reversed(epochs) if it.kind == "steady" and sample_and_cell(it) == sample)
     newest = oldest_with_its_file = next(alike, epoch)
     if newest.cell == epoch.cell or (given_in := _cell_given_in(epoch)) < 0:
         return newest
@@ -135,14 +105,7 @@ def _cell_given_in(epoch: Epoch) -> float:
     return math.inf if any(cell not in (epoch.cell, NO_CELL) for _, cell in epoch.superseded) else -1
 
 
-def cell_for(entries_by_epoch: Sequence[EpochEntries], join: EpochJoin) -> str:
-    """The text of the cell file with which the data set of these epochs is merged."""
-    return join.reader.cell_of(
-        newest_of_sample(entries_by_epoch[-1].epoch, [it.epoch for it in join.entries_by_epoch])
-    )
-
-
-def _sample(epoch: Epoch) -> tuple[object, str]:
+def sample_and_cell(epoch: Epoch) -> Sample:
     return epoch.setting.get("sample"), cell_name(epoch.cell)
 
 
@@ -203,40 +166,9 @@ def _kept_slices(epoch_entries: EpochEntries, first: int, count: int) -> Table:
 
 def separating_knobs(epoch: Epoch, instrument: InstrumentConfig) -> dict[str, float | str]:
     """The epoch's values of the knobs, other than the sample, that separate data sets."""
-    return _without(epoch, _ignored(instrument))
-
-
-def _ignored(instrument: InstrumentConfig) -> set[str]:
-    return {*instrument.alignment_knobs, "sample", *REDUCTION_KNOBS}
-
-
-def _without(epoch: Epoch, ignored: Container[str]) -> dict[str, float | str]:
+    ignored = ignored_knobs(instrument)
     return {knob: value for knob, value in epoch.setting.items() if knob not in ignored}
 
 
-def _belongs_with(
-    epoch: Epoch, instrument: InstrumentConfig, tolerances_apart: float = 1
-) -> Callable[[Epoch], bool]:
-    """A test of whether another epoch is in this one's data set."""
-    own = _without(epoch, ignored := _ignored(instrument))
-    sample = _sample(epoch)
-    tolerances = {name: tolerances_apart * knob.tolerance for name, knob in instrument.knobs.items()}
-
-    def belongs(other: Epoch) -> bool:
-        return (
-            other.kind == "steady"
-            and _sample(other) == sample
-            and (knobs := _without(other, ignored)).keys() == own.keys()
-            and all(same_position(own[knob], knobs[knob], tolerances.get(knob, 0.0)) for knob in own)
-        )
-
-    return belongs
-
-
-def count_of_tag(entries_by_epoch: Sequence[EpochEntries], tag: str, count: int) -> int:
-    """One of the counts of `tag_counts`, for this tag in all these epochs."""
-    return sum(
-        int(epoch_entries.tags.totals[labels.index(tag), count])
-        for epoch_entries in entries_by_epoch
-        if tag in (labels := epoch_entries.epoch.tagging.labels)
-    )
+def ignored_knobs(instrument: InstrumentConfig) -> frozenset[str]:
+    return frozenset((*instrument.alignment_knobs, "sample", *REDUCTION_KNOBS))

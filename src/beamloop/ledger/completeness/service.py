@@ -7,7 +7,7 @@ import asyncio
 import logging
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable
 from contextlib import closing
 from dataclasses import dataclass, field
 from typing import NoReturn
@@ -17,16 +17,15 @@ import zstandard
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused
-from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader, progress
+from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader
 from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS, CompletenessAnswer, CompletenessQuery
-from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
-from beamloop.ledger.counting.tag_counts import INCLUDED, INDEXED
-from beamloop.ledger.data_sets import DataSet, cell_for, count_of_tag, data_set_of
+from beamloop.ledger.data_set_index import DataSet, data_set_of
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.summary import beam_time_needed_s, indexed_and_expected
 from beamloop.model.completeness import LEAST_AT_A_DISTANCE, Aim, Completeness, Prediction, State
+from beamloop.model.epochs import Epoch
 from beamloop.model.results import Interval
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Host
@@ -51,14 +50,14 @@ class _Question:
     """One aim for one data set, with its last answer."""
 
     aim: Aim
-    epoch_entries: EpochEntries  # Any of the data set.
+    epoch: int  # Any of the data set.
     asked_at: float = 0.0
     due_at: float = 0.0
-    progress: list[tuple[int, int]] | None = None  # Of the data set's epochs, when it was last worked out.
+    progress: tuple[int, int] | None = None  # The data set's, when it was last worked out.
     cell: str = ""  # The file that it was worked out with.
     predicted: Prediction | None = None
     # `predicted` expects the detector to stay where it was in this epoch. None if too few crystals have met it there.
-    placed_as: EpochEntries | None = None
+    placed_as: int | None = None
     as_of: float = 0.0
     reason: str = ""
     frames_a_crystal: float = 1.0  # Indexed frames of all tags, for each crystal of this tag.
@@ -107,12 +106,11 @@ class CompletenessService:
         join, aim, now = self._ledger_state.join, query.aim, self._host.now()
         if not self._active() or join.unread or not 0 <= query.epoch < len(join.entries_by_epoch):
             raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
-        epoch_entries = join.entries_by_epoch[query.epoch]
-        entries_by_epoch = (data_set := self._data_set(epoch_entries)).entries_by_epoch
+        epoch, data_set = join.entries_by_epoch[query.epoch].epoch, self._data_set(query.epoch)
         labels = dict.fromkeys(
-            label for each in entries_by_epoch or [epoch_entries] for label in each.epoch.tagging.labels
+            label for own in data_set.labels.values() or [epoch.tagging.labels] for label in own
         )
-        tags = tuple(label for label in labels if count_of_tag(entries_by_epoch, label, INCLUDED))
+        tags = tuple(label for label in labels if data_set.has_tagged(label, "included_tags"))
         if aim.tag and aim.tag not in labels:
             raise InputError(
                 f"This data set has no tag {aim.tag!r}. Its tags are: {', '.join(tags or labels) or 'none'}."
@@ -120,32 +118,34 @@ class CompletenessService:
         key = data_set.key, data_set.left_out, aim
         if key not in self._questions and len(self._asked_lately(now)) >= MAX_QUESTIONS:
             raise InputError(TOO_MANY_QUESTIONS.format(MAX_QUESTIONS, WANTED_FOR_S))
-        question = self._questions.setdefault(key, _Question(aim, epoch_entries))
+        question = self._questions.setdefault(key, _Question(aim, query.epoch))
         self._questions.move_to_end(key)
-        question.epoch_entries, question.asked_at = epoch_entries, now
+        question.epoch, question.asked_at = query.epoch, now
         if len(self._questions) > MAX_QUESTIONS:
             self._questions.popitem(last=False)
         self._asked.set()
-        if entries_by_epoch and question.cell != cell_for(entries_by_epoch, join):
+        if data_set.newest and question.cell != data_set.cell():
             question.progress, question.reason = None, ""
-        if (state := self._state(question, entries_by_epoch)) == "current":
+        if (state := self._state(question, data_set)) == "current":
             question.as_of = now
-        newest = entries_by_epoch[-1] if entries_by_epoch else epoch_entries
+        newest = data_set.newest.epoch if data_set.newest else epoch
         predicted, placed_as = question.predicted, question.placed_as
-        has_moved = placed_as is None or self._place_of(placed_as) != self._place_of(newest)
+        has_moved = placed_as is None or self._place_of(
+            join.entries_by_epoch[placed_as].epoch
+        ) != self._place_of(newest)
         if predicted and predicted.outlook != "enough" and has_moved:
             predicted = msgspec.structs.replace(predicted, outlook="unknown", crystals_needed=None)
         return CompletenessAnswer(
             Completeness(
-                newest.epoch.number,
-                epoch_entries.epoch.setting.get("sample"),
+                newest.number,
+                epoch.setting.get("sample"),
                 aim,
                 tags,
                 predicted,
                 round(now - question.as_of, 1) if question.predicted else None,
                 state,
                 question.reason if state == "failed" else "",
-                *self._still_needed(question, predicted, entries_by_epoch, query.least_crystals),
+                *self._still_needed(question, predicted, data_set, query.least_crystals),
                 data_set.knobs,
             )
         )
@@ -153,52 +153,34 @@ class CompletenessService:
     def _asked_lately(self, now: float) -> list[_Question]:
         return [it for it in self._questions.values() if now < it.asked_at + WANTED_FOR_S]
 
-    def _data_set(self, epoch_entries: EpochEntries) -> DataSet:
-        entries_by_epoch = [each for each in self._ledger_state.join.entries_by_epoch if not each.sparse]
-        return data_set_of(epoch_entries, entries_by_epoch, self._ledger_state.instrument)
+    def _data_set(self, epoch: int) -> DataSet:
+        join = self._ledger_state.join
+        return data_set_of(join.entries_by_epoch[epoch], join, self._ledger_state.instrument)
 
-    def _place_of(self, epoch_entries: EpochEntries) -> Hashable:
+    def _place_of(self, epoch: Epoch) -> Hashable:
         """Where the detector stood."""
-        return self._ledger_state.join.reader.geometry_text(epoch_entries.epoch), distance_of(
-            epoch_entries.epoch
-        )
+        return self._ledger_state.join.reader.geometry_text(epoch), distance_of(epoch)
 
-    def _placed_as(self, sample: CrystalSample) -> EpochEntries | None:
+    def _placed_as(self, sample: CrystalSample) -> int | None:
         """The epoch of the newest crystals. None if the detector has moved, and too few have met it where it is."""
-        entries_by_epoch = [
-            self._ledger_state.join.entries_by_epoch[number]
-            for (number, _), stretch in sample.stretches.items()
-            for _ in stretch.crystals[:LEAST_AT_A_DISTANCE]
-        ]
-        places = list(map(self._place_of, entries_by_epoch))
-        return (
-            entries_by_epoch[-1]
-            if places.count(places[-1]) >= min(LEAST_AT_A_DISTANCE, len(places))
-            else None
-        )
+        stretches = [stretch for stretch in sample.stretches.values() if len(stretch.crystals)]
+        place = self._place_of(newest := stretches[-1].epoch)
+        here = sum(len(stretch.crystals) for stretch in stretches if self._place_of(stretch.epoch) == place)
+        crystals = sum(len(stretch.crystals) for stretch in stretches)
+        return newest.number if here >= min(LEAST_AT_A_DISTANCE, crystals) else None
 
-    def _state(self, question: _Question, entries_by_epoch: Sequence[EpochEntries]) -> State:
-        if any(
-            epoch_entries.findings.earlier[0] > epoch_entries.totals["refined"]
-            for epoch_entries in entries_by_epoch
-        ):
+    def _state(self, question: _Question, data_set: DataSet) -> State:
+        facts, unchanged = data_set.facts, question.progress == data_set.progress
+        if facts["is_indexed_again"].any():
             return "indexing_again"
-        unchanged = question.progress == list(map(progress, entries_by_epoch))
         if question.reason:
             return "failed"
-        if not any(epoch_entries.totals["indexed"] for epoch_entries in entries_by_epoch) or (
-            unchanged and not question.predicted
-        ):
+        if not facts["has_indexed"].any() or (unchanged and not question.predicted):
             return "no_crystals"
-        if question.aim.tag and not count_of_tag(entries_by_epoch, question.aim.tag, INDEXED):
+        if question.aim.tag and not data_set.has_tagged(question.aim.tag, "indexed_tags"):
             return "no_crystals"
-        if self._host.now() > self._centre_heard_at + CENTRE_SILENT_AFTER_S and not (
-            unchanged
-            and all(
-                epoch_entries.totals["refined"] == epoch_entries.totals["hits"]
-                for epoch_entries in entries_by_epoch
-            )
-        ):
+        is_silent = self._host.now() > self._centre_heard_at + CENTRE_SILENT_AFTER_S
+        if is_silent and (not unchanged or facts["has_unrefined"].any()):
             return "centre_silent"
         return "current" if unchanged else "working"
 
@@ -206,19 +188,19 @@ class CompletenessService:
         self,
         question: _Question,
         predicted: Prediction | None,
-        entries_by_epoch: Sequence[EpochEntries],
+        data_set: DataSet,
         least_crystals: int,
     ) -> tuple[int | None, Interval | None]:
         ledger_state = self._ledger_state
-        if predicted is None or predicted.crystals_needed is None or not entries_by_epoch:
+        if predicted is None or predicted.crystals_needed is None or (newest := data_set.newest) is None:
             return None, None
         ledger_state.fold()
         more: float = max(predicted.crystals_needed, least_crystals) - predicted.crystals
         if math.isinf(more := more * question.tag_share_ratio if more > 0 else more):
             return None, None
         target = max(1, round((predicted.crystals + more) * question.frames_a_crystal))
-        expected = indexed_and_expected(entries_by_epoch, ledger_state.judge)[1]
-        return target, beam_time_needed_s(entries_by_epoch[-1], ledger_state.judge, target - expected)
+        expected = indexed_and_expected(data_set.numbers, ledger_state.judge)[1]
+        return target, beam_time_needed_s(newest, ledger_state.judge, target - expected)
 
     async def run(self) -> NoReturn:
         while True:
@@ -239,15 +221,14 @@ class CompletenessService:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _renew(self, question: _Question) -> None:
-        data_set = self._data_set(question.epoch_entries)
-        entries_by_epoch, began = data_set.entries_by_epoch, self._host.now()
-        state, reached = self._state(question, entries_by_epoch), list(map(progress, entries_by_epoch))
+        data_set, began = self._data_set(question.epoch), self._host.now()
+        state = self._state(question, data_set)
         # While epochs are indexed again, the last figures stand, as those of a result do.
         if state in ("current", "no_crystals") or (state == "indexing_again" and question.predicted):
             return
-        if not entries_by_epoch or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
+        if not data_set.newest or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
             return
-        cell = cell_for(entries_by_epoch, self._ledger_state.join)  # It may be corrected during the reading.
+        cell = data_set.cell()  # It may be corrected during the reading.
         key = data_set.key, data_set.left_out, question.aim.tag
         sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
         self._samples.move_to_end(key)
@@ -255,10 +236,8 @@ class CompletenessService:
             self._samples.popitem(last=False)
         edges = self._host.membership.members.known.read(self._edges)
         with closing(RangeReader(self._host, edges)) as ranges:
-            await sample.refresh(
-                entries_by_epoch, StretchReader(self._ledger_state.join.reader, self._edge_log, ranges)
-            )
-        if data_set.left_out != key[1]:  # It changed during the reading.
+            await sample.refresh(data_set, StretchReader(self._ledger_state.join, self._edge_log, ranges))
+        if self._data_set(question.epoch).left_out != key[1]:  # It changed during the reading.
             self._samples.pop(key, None)
             return
         stretches = sample.stretches.values()
@@ -276,18 +255,17 @@ class CompletenessService:
             question.tag_share_ratio = sample.tag_share() / lately if lately else math.inf
         else:
             question.predicted, question.reason = None, ""
-        question.progress, question.cell, question.as_of = reached, cell, began
+        question.progress, question.cell, question.as_of = data_set.progress, cell, began
 
     async def _job_for(self, aim: Aim, cell: str, sample: CrystalSample, total: int) -> predicting.Job:
-        reader, entries_by_epoch = self._ledger_state.join.reader, self._ledger_state.join.entries_by_epoch
+        reader = self._ledger_state.join.reader
         geometries: dict[str, int] = {}
-        crystals: dict[int, list[bytes]] = {}
+        crystals: dict[int, tuple[Epoch, list[bytes]]] = {}
         for (number, _), stretch in sample.stretches.items():
             if len(stretch.crystals):
-                crystals.setdefault(number, []).append(stretch.crystals.tobytes())
+                crystals.setdefault(number, (stretch.epoch, []))[1].append(stretch.crystals.tobytes())
         parts, masks = [], dict[str, bytes]()
-        for number, pieces in crystals.items():
-            epoch = entries_by_epoch[number].epoch
+        for epoch, pieces in crystals.values():
             text = reader.geometry_text(epoch) or reader.geometry_of(epoch).text()
             place = geometries.setdefault(text, len(geometries))
             if mask := epoch.setup.files.get("mask.npy", "") if epoch.setup else "":

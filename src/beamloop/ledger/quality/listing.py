@@ -1,6 +1,6 @@
 """Tells brokers which frames of an epoch are indexed, and where they are stored. The ledger reads no pixels."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import numpy as np
 
@@ -8,8 +8,15 @@ from beamloop.errors import Refused
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.counting.rules import answered_in, candidates_in, counts_as_hit, lacks_pixels
-from beamloop.ledger.data_sets import are_kept, indexing_digest, mergeable, mergeable_by_slice
-from beamloop.ledger.judging.best_setting import sample_of
+from beamloop.ledger.data_set_index import (
+    DataSet,
+    content_digest,
+    data_set_of,
+    digest_of,
+    facts_of_all,
+    version_digest,
+)
+from beamloop.ledger.data_sets import are_kept, indexing_digest, mergeable_by_slice
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries.guard import guarded
 from beamloop.model.quality import ANCHOR_FRAMES
@@ -18,7 +25,30 @@ from beamloop.net.calls import Answer, Done, Router
 from beamloop.refine.quality import protocol
 
 
-def version_of(epoch_entries: EpochEntries, tags: tuple[int, ...] = (0,)) -> protocol.EpochVersion:
+def tags_of(data_set: DataSet) -> tuple[str, ...]:
+    """A tag's number in a merge is its place here. "" stands for epochs that use no tags."""
+    return tuple(dict.fromkeys(label for labels in data_set.labels.values() for label in labels or ("",)))
+
+
+def rows_of(data_set: DataSet) -> Table:
+    """An EPOCH_ROW for each of its epochs."""
+    facts, tags = data_set.facts, tags_of(data_set)
+    rows = np.empty(len(facts), protocol.EPOCH_ROW)
+    rows["number"], rows["count"] = data_set.numbers, facts["mergeable"]
+    rows["version"], rows["content"] = facts["version"], facts["content"]
+    for digest, labels in data_set.labels.items():
+        of_tags = np.uint64(digest_of(_tag_numbers(labels, tags)))
+        np.bitwise_xor(rows["version"], of_tags, out=rows["version"], where=facts["labels"] == digest)
+    return rows
+
+
+def _tag_numbers(labels: tuple[str, ...], tags: tuple[str, ...]) -> tuple[int, ...]:
+    if not set(labels or ("",)) <= set(tags):
+        raise Refused("That epoch has changed.")
+    return tuple(map(tags.index, labels or ("",)))
+
+
+def _version_of(epoch_entries: EpochEntries, tags: tuple[int, ...] = (0,)) -> protocol.EpochVersion:
     epoch, digest = epoch_entries.epoch, indexing_digest(epoch_entries.epoch)
     return protocol.EpochVersion(
         epoch.number, epoch.run, epoch.indexing.version, tags, epoch_entries.left_out, digest
@@ -26,20 +56,22 @@ def version_of(epoch_entries: EpochEntries, tags: tuple[int, ...] = (0,)) -> pro
 
 
 class Listing:
-    def __init__(
-        self, ledger_state: LedgerState, epoch_entries: Callable[[int], EpochEntries], origin: int
-    ) -> None:
-        """`epoch_entries` gives an epoch's entries, or raises `Refused`. `origin` is added to every stamp."""
-        self._ledger_state, self._epoch_entries, self._origin = ledger_state, epoch_entries, origin
+    def __init__(self, ledger_state: LedgerState, epoch_entries: Callable[[int], EpochEntries]) -> None:
+        """`epoch_entries` gives an epoch's entries, or raises `Refused`."""
+        self._ledger_state, self._epoch_entries = ledger_state, epoch_entries
 
     def register(self, router: Router) -> None:
+        router.call(protocol.AskEpochRows, guarded(self._rows))
+        router.call(protocol.AskEpochWindows, guarded(self._windows))
         router.call(protocol.AskEpochLayout, guarded(self._layout))
-        router.call(protocol.AskIndexedCounts, guarded(self._counts))
         router.call(protocol.AskIndexedFrames, guarded(self._frames))
+
+    def data_set(self, epoch: int) -> DataSet:
+        return data_set_of(self._epoch_entries(epoch), self._ledger_state.join, self._ledger_state.instrument)
 
     def _epoch_entries_of(self, epoch: protocol.EpochVersion) -> EpochEntries:
         epoch_entries = self._epoch_entries(epoch.number)
-        if epoch_entries.sparse or version_of(epoch_entries, epoch.tags) != epoch:
+        if epoch_entries.sparse or _version_of(epoch_entries, epoch.tags) != epoch:
             raise Refused("That epoch has changed.")
         return epoch_entries
 
@@ -50,53 +82,45 @@ class Listing:
             geometry, distance_of(epoch), reader.cell_of(epoch), reader.overruled_ev(epoch)
         )
 
-    async def _counts(self, ask: protocol.AskIndexedCounts, _: memoryview) -> Answer:
-        return Done(), [self._windows(self._epoch_entries_of(ask.epoch))]
+    async def _rows(self, ask: protocol.AskEpochRows, _: memoryview) -> Answer:
+        if repr((data_set := self.data_set(ask.epoch)).key) != ask.key:
+            raise Refused("That data set has changed.")
+        rows = rows_of(data_set)
+        return Done(), [rows.compress(np.isin(rows["number"] // protocol.BLOCK_EPOCHS, ask.blocks))]
 
-    def anchors(self, sample: tuple[object, str]) -> tuple[protocol.Anchor, ...]:
-        """The earliest frames of this sample that can be merged, in whichever of its data sets."""
-        anchors, lacking = [], ANCHOR_FRAMES
-        for epoch_entries in filter(mergeable, self._entries_of_epochs(sample)):
-            version, windows = version_of(epoch_entries), self._windows(epoch_entries)
+    async def _windows(self, ask: protocol.AskEpochWindows, _: memoryview) -> Answer:
+        if (epoch_entries := self._epoch_entries(ask.number)).sparse:
+            raise Refused("That epoch has changed.")
+        tags = _tag_numbers(epoch_entries.epoch.tagging.labels, ask.tags)
+        version, content = version_digest(epoch_entries) ^ digest_of(tags), content_digest(epoch_entries)
+        return protocol.EpochWindows(_version_of(epoch_entries, tags), version, content), [
+            _windows_of(epoch_entries)
+        ]
+
+    def anchors(self, data_set: DataSet) -> tuple[protocol.Anchor, ...]:
+        """The earliest frames of its sample that can be merged, in whichever of that sample's data sets."""
+        anchors, lacking, numbers = [], ANCHOR_FRAMES, data_set.of_its_sample
+        for number in numbers[facts_of_all(self._ledger_state.join)["mergeable"][numbers] > 0]:
+            epoch_entries = self._epoch_entries(int(number))
+            version, windows = _version_of(epoch_entries), _windows_of(epoch_entries)
             for window in np.flatnonzero(windows["count"]).tolist():
-                count, stamp = windows[window].item()
-                anchors.append(protocol.Anchor(version, window, min(count, lacking), stamp))
+                count, digest = windows[window].item()
+                anchors.append(protocol.Anchor(version, window, min(count, lacking), digest))
                 if (lacking := lacking - count) <= 0:
                     return tuple(anchors)
         return tuple(anchors)
 
-    def unsettled_epoch(self, sample: tuple[object, str]) -> int | None:
+    def unsettled_epoch(self, data_set: DataSet) -> int | None:
         """The first with a hit that may yet displace one of the `anchors`, since it is not indexed yet."""
-        lacking = ANCHOR_FRAMES
-        for epoch_entries in self._entries_of_epochs(sample):
-            if answered_in(epoch_entries.totals) < candidates_in(epoch_entries.totals):
-                slices = epoch_entries.slices[
-                    : np.searchsorted(np.cumsum(mergeable_by_slice(epoch_entries)), lacking) + 1
-                ]
-                if (answered_in(slices) < candidates_in(slices)).any():
-                    return epoch_entries.epoch.number
-            if (lacking := lacking - mergeable(epoch_entries)) <= 0:
-                break
+        facts, numbers = facts_of_all(self._ledger_state.join), data_set.of_its_sample
+        counts = facts["mergeable"][numbers].astype(np.int64)
+        lacking = ANCHOR_FRAMES - (np.cumsum(counts) - counts)  # Before each epoch.
+        for place in np.flatnonzero(facts["has_unanswered"][numbers] & (lacking > 0)):
+            epoch_entries = self._epoch_entries(int(numbers[place]))
+            end = np.searchsorted(np.cumsum(mergeable_by_slice(epoch_entries)), lacking[place]) + 1
+            if (answered_in(slices := epoch_entries.slices[:end]) < candidates_in(slices)).any():
+                return epoch_entries.epoch.number
         return None
-
-    def _entries_of_epochs(self, sample: tuple[object, str]) -> Iterator[EpochEntries]:
-        entries_by_epoch = self._ledger_state.join.entries_by_epoch
-        return (
-            it
-            for it in entries_by_epoch
-            if not it.sparse and it.epoch.kind == "steady" and sample_of(it) == sample
-        )
-
-    def _windows(self, epoch_entries: EpochEntries) -> Table:
-        counts = mergeable_by_slice(epoch_entries)
-        firsts = np.arange(0, len(counts), epoch_entries.grid.window_slices)
-        windows = np.empty(len(firsts), protocol.WINDOW)
-        windows["count"] = np.add.reduceat(counts, firsts)
-        windows["stamp"] = [
-            epoch_entries.window_stamps.get(it, epoch_entries.first_stamp) for it in range(len(windows))
-        ]
-        windows["stamp"] += self._origin
-        return windows
 
     async def _frames(self, ask: protocol.AskIndexedFrames, _: memoryview) -> Answer:
         if ask.window not in (epoch_entries := self._epoch_entries_of(ask.epoch)).windows:
@@ -111,3 +135,12 @@ class Listing:
         listed["frame"] = own + epoch_entries.first_frame_of_window(ask.window)
         listed["tag"] = np.take(ask.epoch.tags, page["tag"][own], mode="clip")
         return Done(), [listed]
+
+
+def _windows_of(epoch_entries: EpochEntries) -> Table:
+    counts = mergeable_by_slice(epoch_entries)
+    firsts = np.arange(0, len(counts), epoch_entries.grid.window_slices)
+    windows = np.empty(len(firsts), protocol.WINDOW)
+    windows["count"] = np.add.reduceat(counts, firsts)
+    windows["digest"] = epoch_entries.digests.of_windows(len(windows))
+    return windows

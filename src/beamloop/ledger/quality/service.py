@@ -7,24 +7,24 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError, Refused
-from beamloop.ledger.completeness.crystals import progress
 from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.tag_counts import INDEXED
-from beamloop.ledger.data_sets import DataSet, cell_for, count_of_tag, data_set_of, indexed_without_pixels
+from beamloop.ledger.data_set_index import DataSet, keep_columns
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.quality.listing import Listing, version_of
+from beamloop.ledger.quality.listing import Listing, rows_of, tags_of
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
 from beamloop.ledger.queries.guard import guarded
 from beamloop.model.quality import MergeReport, MergeState
+from beamloop.model.records import Table
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Host
 from beamloop.refine.quality import protocol
-from beamloop.refine.quality.protocol import MAX_DATA_SETS, EpochVersion, Figures, MergedFigures, Question
+from beamloop.refine.quality.protocol import MAX_DATA_SETS, Extent, Figures, MergedFigures, Question
 
 MAX_QUESTIONS = (
     256  # Of one data set. The one that was asked longest ago is forgotten, once it is not wanted.
@@ -57,7 +57,7 @@ class _Wanted:
     unsettled: int | None = None  # The epoch whose backfill may change them.
     cell: str = ""
     cell_since_s: float = -math.inf  # Earlier plans had another cell file.
-    fullest: tuple[int, frozenset[EpochVersion]] = (0, frozenset())  # The most frames that figures have had.
+    fullest: tuple[int, Extent] = (0, Extent())  # The most frames that figures have had.
 
     def note_cell(self, cell: str, now: float) -> None:
         if cell != self.cell:
@@ -65,13 +65,12 @@ class _Wanted:
             for asked in self.questions.values():
                 asked.answer = None
 
-    def has_caught_up(self, answer: MergedFigures) -> bool:
+    def has_caught_up(self, answer: MergedFigures, rows: Callable[[], Table]) -> bool:
         """Notes a new answer. False while a merge that has begun again holds less than earlier figures showed."""
-        frames, epochs = answer.figures.integrated, frozenset(it for it, _ in answer.epochs)
-        most, of_epochs = self.fullest
-        if frames < most and of_epochs <= epochs and not answer.is_whole:
+        frames, (most, extent) = answer.figures.integrated, self.fullest
+        if frames < most and not answer.is_whole and _still_stands(extent, rows()):
             return False
-        self.fullest = frames, epochs
+        self.fullest = frames, answer.extent
         return True
 
     def note_anchors(self, anchors: tuple[protocol.Anchor, ...], now: float) -> None:
@@ -111,13 +110,13 @@ class QualityService:
         self._polarisations: dict[str, float] = {}  # By broker.
         self._centre_back_at = -math.inf  # When a broker was first heard after none had been.
         self._began_at = host.now()  # Before it, no merge was wanted or this was a standby.
-        self._origin = int(host.unix_time() * 1e9)  # So that no other ledger has given the same stamps.
-        self._listing = Listing(ledger_state, self._epoch_entries, self._origin)
+        self._listing = Listing(ledger_state, self._epoch_entries)
+        keep_columns(ledger_state.join, ledger_state.instrument)
 
     def register(self, router: Router) -> None:
         router.call(QualityQuery, guarded(self._answer))
-        router.call(protocol.AskMergePlans, guarded(self._plans))
-        router.call(MergedFigures, self._take)
+        router.call(protocol.AskDataSetPlans, guarded(self._plans))
+        router.call(MergedFigures, guarded(self._take))
         self._listing.register(router)
 
     def is_wanted(self) -> bool:
@@ -141,14 +140,10 @@ class QualityService:
             raise Refused(f"The ledger does not know epoch {epoch} yet. Try again in a moment.")
         return entries_by_epoch[epoch]
 
-    def _data_set(self, epoch: int) -> DataSet:
-        entries_by_epoch = [each for each in self._ledger_state.join.entries_by_epoch if not each.sparse]
-        return data_set_of(self._epoch_entries(epoch), entries_by_epoch, self._ledger_state.instrument)
-
     async def _answer(self, query: QualityQuery, _: memoryview) -> Answer:
-        data_set, aim, now = self._data_set(query.epoch), query.aim, self._host.now()
-        entries_by_epoch, epoch_entries = data_set.entries_by_epoch, self._epoch_entries(query.epoch)
-        tags = _tags_of(entries_by_epoch or [epoch_entries])
+        data_set, aim, now = self._listing.data_set(query.epoch), query.aim, self._host.now()
+        epoch_entries = self._epoch_entries(query.epoch)
+        tags = tags_of(data_set) or epoch_entries.epoch.tagging.labels or ("",)
         if aim.tag and aim.tag not in tags:
             known = ", ".join(filter(None, tags)) or "none"
             raise InputError(f"This data set has no tag {aim.tag!r}. Its tags are: {known}.")
@@ -168,21 +163,21 @@ class QualityService:
         wanted.questions = dict([*wanted.questions.items(), (question, asked)][-MAX_QUESTIONS:])
         self._wanted = dict([*self._wanted.items(), (key, wanted)][-MAX_REMEMBERED:])
 
-        if entries_by_epoch:
-            wanted.note_cell(cell_for(entries_by_epoch, self._ledger_state.join), now)
-        epochs, answer, is_unsettled = _epochs_of(entries_by_epoch), asked.answer, False
-        if answer and not {it for it, _ in answer.epochs} <= {it for it, _ in epochs}:
+        if data_set.newest:
+            wanted.note_cell(data_set.cell(), now)
+        rows, answer, is_unsettled = rows_of(data_set), asked.answer, False
+        if answer and not _still_stands(answer.extent, rows):
             answer = None  # It rests on a geometry or a cell that has been corrected since.
         if answer and answer.figures.quality and answer.figures.quality.ambiguity != "none":
-            wanted.note_anchors(self._listing.anchors(data_set.sample), now)
+            wanted.note_anchors(self._listing.anchors(data_set), now)
             if answer.at_s < wanted.anchored_s:  # Its indexing may no longer be the sample's.
                 answer = replace(answer, is_whole=False, figures=replace(answer.figures, mtz=b""))
-            wanted.unsettled = self._listing.unsettled_epoch(data_set.sample)
+            wanted.unsettled = self._listing.unsettled_epoch(data_set)
             is_unsettled = wanted.unsettled is not None
         figures = answer.figures if answer else Figures()
         has_archive = self._host.membership.members.known.read(self._archives)
         reason = figures.reason if has_archive else NO_ARCHIVE
-        state = "failed" if reason else self._state(entries_by_epoch, aim.tag, answer)
+        state = "failed" if reason else self._state(data_set, Extent.of(rows), aim.tag, answer)
         asked.is_met = state in ("current", "no_crystals")
         if wanted.turn_s is None:
             self._give_turn(wanted, is_needed=not asked.is_met)
@@ -192,9 +187,9 @@ class QualityService:
             )
         if is_unsettled and query.mtz:
             figures, reason = replace(figures, mtz=b""), reason or UNSETTLED
-        without_pixels = sum(map(indexed_without_pixels, entries_by_epoch))
+        without_pixels = int(data_set.facts["without_pixels"].sum())
         report = MergeReport(
-            (entries_by_epoch or [epoch_entries])[-1].epoch.number,
+            (data_set.newest or epoch_entries).epoch.number,
             epoch_entries.epoch.setting.get("sample"),
             data_set.knobs,
             aim,
@@ -202,7 +197,7 @@ class QualityService:
             state,
             reason,
             round(0.0 if state == "current" else max(now - answer.at_s, 0.0), 1) if answer else None,
-            sum(progress(it)[1] for it in entries_by_epoch) + without_pixels,
+            data_set.mergeable + without_pixels,
             figures.integrated,
             figures.broken,
             without_pixels,
@@ -221,26 +216,19 @@ class QualityService:
             displaced.turn_s, displaced.broker = None, ""
         wanted.turn_s = now
 
-    def _state(
-        self, entries_by_epoch: list[EpochEntries], tag: str, answer: MergedFigures | None
-    ) -> MergeState:
-        if any(
-            epoch_entries.findings.earlier[0] > epoch_entries.totals["refined"]
-            for epoch_entries in entries_by_epoch
-        ):
+    def _state(self, data_set: DataSet, extent: Extent, tag: str, answer: MergedFigures | None) -> MergeState:
+        if data_set.facts["is_indexed_again"].any():
             return "indexing_again"
-        if not any(progress(epoch_entries)[1] for epoch_entries in entries_by_epoch) or (
-            tag and not count_of_tag(entries_by_epoch, tag, INDEXED)
-        ):
+        if not data_set.mergeable or (tag and not data_set.has_tagged(tag, "indexed_tags")):
             return "no_crystals"
-        if answer and answer.is_whole and answer.epochs == _epochs_of(entries_by_epoch):
+        if answer and answer.is_whole and answer.extent == extent:
             return "current"
         return "centre_silent" if self._centre_is_silent() else "working"
 
     def _centre_is_silent(self) -> bool:
         return self._host.now() > max([self._began_at, *self._heard_at.values()]) + CENTRE_SILENT_AFTER_S
 
-    async def _plans(self, ask: protocol.AskMergePlans, _: memoryview) -> protocol.MergePlans:
+    async def _plans(self, ask: protocol.AskDataSetPlans, _: memoryview) -> protocol.DataSetPlans:
         now = self._host.now()
         if not self._active():
             self._heard_at, self._began_at = {}, now
@@ -266,32 +254,36 @@ class QualityService:
                 if not question.mtz or now < asked.at_s + WANTED_FOR_S
             }
             if wanted.turn_s is not None and self._is_for(ask, wanted, key in ask.held):
-                data_set = self._data_set(wanted.epoch)
+                data_set = self._listing.data_set(wanted.epoch)
                 if repr(data_set.key) != key:  # Its cell has been corrected.
                     del self._wanted[key]
-                elif data_set.entries_by_epoch and self._host.membership.members.known.read(self._archives):
+                elif data_set.newest and self._host.membership.members.known.read(self._archives):
                     wanted.broker = ask.broker
-                    asked = wanted.asked_lately(now)
-                    wanted.note_cell(
-                        cell := cell_for(data_set.entries_by_epoch, self._ledger_state.join), now
-                    )
-                    stamps = [
-                        self._origin + epoch_entries.last_stamp for epoch_entries in data_set.entries_by_epoch
-                    ]
-                    epochs, anchors = (
-                        _epochs_of(data_set.entries_by_epoch),
-                        self._listing.anchors(data_set.sample),
-                    )
-                    wanted.note_anchors(anchors, now)
-                    plans.append(protocol.Plan(key, cell, epochs, stamps, asked, now, anchors))
-        return protocol.MergePlans(plans, self._host.membership.members.known)
+                    plans.append(self._plan(wanted, data_set, now))
+        return protocol.DataSetPlans(plans, self._host.membership.members.known)
+
+    def _plan(self, wanted: _Wanted, data_set: DataSet, now: float) -> protocol.Plan:
+        wanted.note_cell(data_set.cell(), now)
+        wanted.note_anchors(self._listing.anchors(data_set), now)
+        rows = rows_of(data_set)
+        return protocol.Plan(
+            repr(data_set.key),
+            wanted.cell,
+            int(data_set.numbers[0]),
+            tags_of(data_set),
+            Extent.of(rows),
+            protocol.block_digests(rows).tobytes(),
+            wanted.asked_lately(now),
+            now,
+            wanted.anchors,
+        )
 
     def _forget_answers_of(self, broker: str) -> None:
         for asked in (it for wanted in self._wanted.values() for it in wanted.questions.values()):
             if asked.answer and asked.answer.broker == broker:
                 asked.answer = None
 
-    def _is_for(self, ask: protocol.AskMergePlans, wanted: _Wanted, holds_it: bool) -> bool:
+    def _is_for(self, ask: protocol.AskDataSetPlans, wanted: _Wanted, holds_it: bool) -> bool:
         if not wanted.broker and (holds_it or self._brokers <= self._heard_at.keys()):
             return True
         as_good_at = self._had_workers_at if ask.has_workers else self._heard_at
@@ -303,24 +295,15 @@ class QualityService:
         if not wanted or wanted.broker != answer.broker or answer.at_s < wanted.cell_since_s:
             return Done()
         if asked := wanted.questions.get(answer.question):
-            file = (answer.figures.mtz or bytes(mtz)) if wanted.has_caught_up(answer) else b""
+            has_caught_up = wanted.has_caught_up(
+                answer, lambda: rows_of(self._listing.data_set(wanted.epoch))
+            )
+            file = (answer.figures.mtz or bytes(mtz)) if has_caught_up else b""
             asked.answer = replace(answer, figures=replace(answer.figures, mtz=file))
         return Done()
 
 
-def _tags_of(entries_by_epoch: list[EpochEntries]) -> tuple[str, ...]:
-    return tuple(
-        dict.fromkeys(
-            label
-            for epoch_entries in entries_by_epoch
-            for label in epoch_entries.epoch.tagging.labels or ("",)
-        )
-    )
-
-
-def _epochs_of(entries_by_epoch: list[EpochEntries]) -> list[tuple[EpochVersion, int]]:
-    tags, epochs = _tags_of(entries_by_epoch), []
-    for epoch_entries in entries_by_epoch:
-        numbers = tuple(map(tags.index, epoch_entries.epoch.tagging.labels or ("",)))
-        epochs.append((version_of(epoch_entries, numbers), progress(epoch_entries)[1]))
-    return epochs
+def _still_stands(extent: Extent, rows: Table) -> bool:
+    """Whether the data set with these EPOCH_ROWs still has the epochs of an earlier extent, in the same versions."""
+    end = np.searchsorted(rows["number"], extent.last_epoch, "right")
+    return Extent.of(rows[:end]).versions == extent.versions

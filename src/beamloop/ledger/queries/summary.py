@@ -1,7 +1,6 @@
 """An epoch's summary: lost time, lattices, and how far its data set is from a target number of indexed frames."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 
@@ -9,7 +8,8 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.counting import plots
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.data_sets import epochs_with, kept_share, mergeable
+from beamloop.ledger.data_set_index import epochs_with
+from beamloop.ledger.data_sets import kept_share, mergeable
 from beamloop.ledger.judging.hutch_review import ENOUGH_HITS
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.publishing.warnings import knows_its_setting
@@ -52,17 +52,11 @@ def data_set_so_far(
 ) -> tuple[int, float]:
     """`indexed_and_expected` of an epoch's data set, up to that epoch."""
     numbers = epochs_with(epoch_entries, join, instrument)
-    return _summed(numbers[numbers <= epoch_entries.epoch.number], judge)
+    return indexed_and_expected(numbers[numbers <= epoch_entries.epoch.number], judge)
 
 
-def indexed_and_expected(entries_by_epoch: Sequence[EpochEntries], judge: Judge) -> tuple[int, float]:
-    """The indexed frames with saved pixels now, and once the shed hits have been indexed too."""
-    return _summed(
-        np.array([epoch_entries.epoch.number for epoch_entries in entries_by_epoch], np.int64), judge
-    )
-
-
-def _summed(numbers: Table, judge: Judge) -> tuple[int, float]:
+def indexed_and_expected(numbers: Table, judge: Judge) -> tuple[int, float]:
+    """The indexed frames with saved pixels of these epochs now, and once the shed hits have been indexed too."""
     refined, indexed, with_pixels, shed, recoverable = (
         judge.columns.of(_counts, (float, 5)).take(numbers, 0).T
     )

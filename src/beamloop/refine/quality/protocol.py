@@ -9,7 +9,7 @@ from beamloop.config.members import MemberList
 from beamloop.model.completeness import Aim
 from beamloop.model.exclusions import Spans
 from beamloop.model.quality import Quality
-from beamloop.model.records import BatchId
+from beamloop.model.records import BatchId, Table
 from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 
@@ -23,8 +23,12 @@ JOB_TIMEOUT_S = 60.0  # Then the worker's session ends. The first job on a machi
 # The fields of an ENTRY that decide a frame's intensities. If one changes, the frame is integrated again.
 IDENTITY = np.dtype([("frame", "<i8"), ("checksum", "<u4"), ("outcome_checksum", "<u4"), ("tag", "u1")])
 LISTED = np.dtype([*IDENTITY.descr, ("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4")])
-# Its indexed frames that have pixels, and a number that changes whenever one of its entries may have.
-WINDOW = np.dtype([("count", "<i4"), ("stamp", "<i8")])
+# The number of its indexed frames that have pixels, and a digest of their IDENTITYs.
+WINDOW = np.dtype([("count", "<i4"), ("digest", "<u8")])
+# An epoch of a data set, with a digest of its `EpochVersion` and one of its WINDOWs. All ledgers give the same.
+EPOCH_ROW = np.dtype([("number", "<u4"), ("count", "<u4"), ("version", "<u8"), ("content", "<u8")])
+BLOCK_EPOCHS = 256  # A plan has one digest for so many epochs.
+MAX_BLOCKS_ASKED = 64
 
 _Number = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -52,7 +56,27 @@ class Anchor(msgspec.Struct, frozen=True):
     epoch: EpochVersion
     window: _Number
     frames: _Number
-    stamp: int
+    digest: int  # The window's.
+
+
+class Extent(msgspec.Struct, frozen=True):
+    """Stands for all EPOCH_ROWs of a data set up to one epoch."""
+
+    last_epoch: int = -1
+    versions: int = 0  # Their sum, in 64 bits.
+    contents: int = 0  # Likewise.
+
+    @classmethod
+    def of(cls, rows: Table) -> "Extent":
+        last_epoch = int(rows["number"][-1]) if len(rows) else -1
+        return cls(last_epoch, int(rows["version"].sum()), int(rows["content"].sum()))
+
+
+def block_digests(rows: Table) -> Table:
+    """For each block of epochs, up to the last of these EPOCH_ROWs, the sum of its digests. 0 if it has no row."""
+    sums = np.append(np.uint64(0), np.cumsum(rows["version"] + rows["content"]))
+    blocks = int(rows["number"][-1]) // BLOCK_EPOCHS + 1 if len(rows) else 0
+    return np.diff(sums[np.searchsorted(rows["number"], BLOCK_EPOCHS * np.arange(blocks + 1, dtype="<u4"))])
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -60,8 +84,10 @@ class Plan(msgspec.Struct, frozen=True):
 
     key: str
     cell: str
-    epochs: list[tuple[EpochVersion, int]]  # Each with its number of indexed frames that have pixels.
-    stamps: list[int]  # For each epoch. It changes whenever one of its entries may have.
+    epoch: int  # Its first.
+    tags: tuple[str, ...]  # A tag's number is its place here.
+    extent: Extent
+    blocks: bytes  # Its `block_digests`. A broker asks for the rows of those that it does not know.
     questions: list[Question]
     at_s: float  # By the ledger's clock.
     anchors: tuple[Anchor, ...] = ()
@@ -81,8 +107,8 @@ def body_and_payload(mtz: bytes) -> tuple[bytes, bytes]:
     return (mtz, b"") if len(mtz) <= MTZ_BYTES_IN_BODY else (b"", mtz)
 
 
-class AskMergePlans(Message, frozen=True):
-    """The answer is `MergePlans`. Only the active ledger gives it."""
+class AskDataSetPlans(Message, frozen=True):
+    """The answer is `DataSetPlans`. Only the active ledger gives it."""
 
     least_rank = Trust.CENTRE
 
@@ -93,13 +119,23 @@ class AskMergePlans(Message, frozen=True):
     polarisation: float = 1.0  # That of its cluster file.
 
 
-class MergePlans(Message, frozen=True):
+class DataSetPlans(Message, frozen=True):
     """All that this broker is to merge."""
 
     least_rank = Trust.CENTRE
 
     plans: list[Plan]
     members: MemberList
+
+
+class AskEpochRows(Message, frozen=True):
+    """The answer is `Done`, with an EPOCH_ROW for each epoch of the data set in these blocks, in their order."""
+
+    least_rank = Trust.CENTRE
+
+    key: str  # These two as in the plan.
+    epoch: _Number
+    blocks: Annotated[list[_Number], msgspec.Meta(max_length=MAX_BLOCKS_ASKED)]
 
 
 class AskEpochLayout(Message, frozen=True):
@@ -119,12 +155,21 @@ class EpochLayout(Message, frozen=True):
     overruled_ev: tuple[float, float]  # As `science.energies.own_energies` takes it.
 
 
-class AskIndexedCounts(Message, frozen=True):
-    """The answer is `Done`, with a WINDOW for each one-second window."""
+class AskEpochWindows(Message, frozen=True):
+    least_rank = Trust.CENTRE
+
+    number: _Number
+    tags: tuple[str, ...]  # As in the plan.
+
+
+class EpochWindows(Message, frozen=True):
+    """The payload has a WINDOW for each one-second window."""
 
     least_rank = Trust.CENTRE
 
     epoch: EpochVersion
+    version: int  # These two as in its EPOCH_ROW.
+    content: int
 
 
 class AskIndexedFrames(Message, frozen=True):
@@ -143,9 +188,9 @@ class MergedFigures(Message, frozen=True):
 
     broker: str
     key: str
-    epochs: list[tuple[EpochVersion, int]]  # As in the plan.
-    at_s: float  # Likewise.
-    is_whole: bool  # It had dealt with every frame of these epochs.
+    extent: Extent  # The figures rest on no frame outside it.
+    at_s: float  # As in the plan.
+    is_whole: bool  # It had dealt with every frame of that extent.
     question: Question
     figures: Figures
 

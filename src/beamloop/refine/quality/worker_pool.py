@@ -52,7 +52,7 @@ class WorkerPool:
                         pass
                 job, answer = taken
                 hedge = asyncio.get_running_loop().call_later(HEDGE_AFTER_S, self._jobs.put_nowait, taken)
-            worker.send(replace(job, layout=None) if job.layout is layout else job)
+            worker.send(replace(job, layout=None) if job.layout == layout else job)
             layout = job.layout or layout
             reply = expect(packet := await receive_within(worker, JOB_TIMEOUT_S), IntegratedHits)
             if hedge:

@@ -79,26 +79,31 @@ class Intensities:
         )
 
     @classmethod
-    def from_bytes(cls, data: bytes | memoryview) -> "Intensities":
-        """Raises `Corrupt` if the version or a length is wrong. Checksums are the carrier's job."""
-        own = bytearray(data)
-        try:
-            version, count = _HEADER.unpack_from(data)
-            if version != _VERSION:
-                raise Corrupt(f"These intensities are in format {version}, which this release cannot read.")
-            crystals = np.frombuffer(own, INTEGRATED, count, _HEADER.size)
-            reflections = np.frombuffer(own, REFLECTION, offset=_HEADER.size + crystals.nbytes)
-        except (struct.error, ValueError) as error:
-            raise Corrupt(f"Stored intensities are damaged: {error}") from None
-        return cls(crystals, reflections)
+    def from_bytes(cls, *parts: bytes | memoryview) -> "Intensities":
+        """The crystals of all these results of `to_bytes`.
 
-    @classmethod
-    def from_checked_bytes(cls, parts: Iterable[bytes]) -> "Intensities":
-        """Many parts joined, each of which `from_bytes` has accepted before."""
-        cut = [
-            (memoryview(it), _HEADER.size + _HEADER.unpack_from(it)[1] * INTEGRATED.itemsize) for it in parts
-        ]
+        Raises `Corrupt` if a version or a length is wrong. Checksums are the carrier's job.
+        """
+        cut = [(memoryview(part), _HEADER.size + crystals_in(part) * INTEGRATED.itemsize) for part in parts]
+        if any(len(part) < end or (len(part) - end) % REFLECTION.itemsize for part, end in cut):
+            raise Corrupt("Stored intensities are damaged: their length is wrong.")
         return cls(
-            np.frombuffer(bytearray().join(it[_HEADER.size : at] for it, at in cut), INTEGRATED),
-            np.frombuffer(bytearray().join(it[at:] for it, at in cut), REFLECTION),
+            np.frombuffer(bytearray().join(part[_HEADER.size : end] for part, end in cut), INTEGRATED),
+            np.frombuffer(bytearray().join(part[end:] for part, end in cut), REFLECTION),
         )
+
+
+def crystals_in(encoded: bytes | memoryview) -> int:
+    """How many crystals a result of `Intensities.to_bytes` holds. Raises `Corrupt` if its header is wrong."""
+    try:
+        version, count = _HEADER.unpack_from(encoded)
+    except struct.error as error:
+        raise Corrupt(f"Stored intensities are damaged: {error}") from None
+    if version != _VERSION:
+        raise Corrupt(f"These intensities are in format {version}, which this release cannot read.")
+    return int(count)
+
+
+def encoded_size(crystals: Table, reflections: Table) -> Table:
+    """The lengths of results of `Intensities.to_bytes` that hold so many crystals and reflections."""
+    return np.asarray(_HEADER.size + crystals * INTEGRATED.itemsize + reflections * REFLECTION.itemsize)

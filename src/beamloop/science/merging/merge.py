@@ -2,16 +2,13 @@
 
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
-import zstandard
 
-from beamloop.errors import Corrupt, InputError
+from beamloop.errors import InputError
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.science.integration.intensities import Intensities
 from beamloop.science.merging.groups import GROUPS, groups_of
-from beamloop.science.merging.identity import FrameSet
 from beamloop.science.merging.reference import Reference
 from beamloop.science.merging.scaling import OBSERVATION, Curves, Floats, agreement, observe, scale
 from beamloop.science.merging.unique import Integers, Lookup, number_of
@@ -19,11 +16,10 @@ from beamloop.science.merging.unique import Integers, Lookup, number_of
 COUNT, WEIGHT, FIRST, SECOND = range(4)  # The sums of 1, weight, weight * relative and weight * relative^2.
 # The last three are in units of 1 / ONE. That leaves room for 100 million observations of the brightest reflection.
 ONE = 2.0**24
-_VERSION = 2
 # A tally has the crystals merged, those rejected, and then those merged by their resolution, in steps up to 100 Å.
 _RESOLUTION_STEP_A, _TALLY_SIZE = 0.01, 10_003
 
-# What was made of a crystal. `scale` is 0 if it was rejected, and NaN if its frame was in the merge already.
+# What was made of a crystal. `scale` is 0 if it was rejected.
 FIT = np.dtype([("labelling", "u1"), ("scale", "<f4"), ("b_a2", "<f4")])
 
 
@@ -52,69 +48,53 @@ def median_resolution_a(tally: Integers) -> float:
     return round(int(np.searchsorted(counts, counts[-1] / 2)) * _RESOLUTION_STEP_A, 2)
 
 
-class _Stored(msgspec.Struct, array_like=True):
-    version: int
-    reference: int
-    frames: list[tuple[int, int, bytes]]
-    tags: list[tuple[int, bytes, bytes]]  # Its number, tally and sums.
-
-
 class Merge:
-    """The merge of a set of frames against one reference. One thread at a time may use it.
+    """The merge of a set of crystals against one reference. One thread at a time may use it.
 
-    Its state is a function of that set: no frame is in it twice, and all sums are whole numbers. It takes 128 bytes
-    for each unique reflection and tag, and one bit a frame.
+    All sums are whole numbers, so its state is a function of that set, whatever was added and removed on the way. It
+    takes 128 bytes for each unique reflection and tag. The caller sees to it that no crystal is added twice.
     """
 
     def __init__(self, reference: Reference) -> None:
-        self.reference, self.frames = reference, FrameSet()
+        self.reference = reference
         self.sums: dict[int, Integers] = {}  # By tag: (GROUPS, unique reflections, 4).
         self.tallies: dict[int, Integers] = {}  # By tag.
 
     def add(self, intensities: Intensities) -> Table:
-        """Merges the frames that it lacks, and returns a FIT for each crystal.
-
-        All crystals of a frame must come in one call, since any that come later count as repeats.
-        """
+        """Returns a FIT for each crystal."""
         crystals, reference = intensities.crystals, self.reference
-        identities = list(
-            zip(*(crystals[name].tolist() for name in ("run", "frame", "lattice")), strict=True)
-        )
-        firsts = {identity: place for place, identity in reversed(list(enumerate(identities)))}
-        new = np.array(
-            [place for identity, place in firsts.items() if identity[:2] not in self.frames], np.int64
-        )
         fits, groups = (
             np.zeros(len(crystals), FIT),
             groups_of(crystals, reference.symmetry, reference.uniques),
         )
-        fits["scale"], tags = np.nan, crystals["tag"][new]
         batch = crystals, intensities.reflections, intensities.starts, groups
-        for tag in np.unique(tags).tolist():
-            own, sums = new[tags == tag], self._sums_of(tag)
+        for tag in np.unique(crystals["tag"]).tolist():
+            own, sums = np.flatnonzero(crystals["tag"] == tag), self._sums_of(tag)
             _add(batch, own, reference.curves, reference.uniques.lookup, reference.expected, sums, fits)
             limits_a = crystals["resolution_a"][own[fits["scale"][own] != 0]]
             self.tallies[tag][:2] += len(limits_a), len(own) - len(limits_a)
             steps = np.rint(limits_a[limits_a > 0] / _RESOLUTION_STEP_A).clip(max=_TALLY_SIZE - 3)
             np.add.at(self.tallies[tag][2:], steps.astype(np.intp), 1)
-        for run, frame, _ in firsts:
-            self.frames.add(run, frame)
         return fits
 
     def absorb(self, other: "Merge") -> None:
-        """Adds another machine's merge. Raises `InputError`, and changes nothing, unless the two can be combined."""
+        """Adds a merge of other crystals. Raises `InputError`, and changes nothing, if its reference differs."""
+        self._combine(other, np.add)
+
+    def remove(self, other: "Merge") -> None:
+        """Takes out a merge of some of its crystals. It raises as `absorb` does."""
+        self._combine(other, np.subtract)
+
+    def _combine(self, other: "Merge", operation: np.ufunc) -> None:
         if other.reference.digest != self.reference.digest:
             raise InputError(
                 "These merges have different references. Merge one's crystals again with the other's."
             )
-        if shared := self.frames.shared_with(other.frames):
-            raise InputError(
-                f"{shared} frames are in both merges, and would count twice. Give each frame to one."
-            )
-        self.frames.update(other.frames)
         for tag, sums in other.sums.items():
-            self._sums_of(tag)[:] += sums
-            self.tallies[tag] += other.tallies[tag]
+            operation(own := self._sums_of(tag), sums, out=own)
+            operation(tally := self.tallies[tag], other.tallies[tag], out=tally)
+            if not tally.any() and not own.any():
+                del self.sums[tag], self.tallies[tag]
 
     def total(self, tag: int | None = None) -> tuple[Integers, Integers]:
         """The sums and the tally of one tag, or of all."""
@@ -126,41 +106,6 @@ class Merge:
             sums += self.sums[each]
             tally += self.tallies[each]
         return sums, tally
-
-    def to_bytes(self) -> bytes:
-        """Equal merges give equal bytes. The reference is named, but not included."""
-        tags = [
-            (
-                tag,
-                self.tallies[tag].astype("<i8", copy=False).tobytes(),
-                sums.astype("<i8", copy=False).tobytes(),
-            )
-            for tag, sums in sorted(self.sums.items())
-        ]
-        stored = _Stored(_VERSION, self.reference.digest, list(self.frames.pages()), tags)
-        return zstandard.ZstdCompressor(-1, write_checksum=True).compress(msgspec.msgpack.encode(stored))
-
-    @classmethod
-    def from_bytes(cls, data: bytes | memoryview, reference: Reference) -> "Merge":
-        """Raises `Corrupt` if it is damaged, and `InputError` if it was made with another reference."""
-        try:
-            stored = msgspec.msgpack.decode(zstandard.decompress(data), type=_Stored)
-        except (zstandard.ZstdError, msgspec.DecodeError, MemoryError) as error:
-            raise Corrupt(f"A stored merge is damaged: {error}") from None
-        if stored.version != _VERSION:
-            raise Corrupt(f"This merge is in format {stored.version}, which this release cannot read.")
-        if stored.reference != reference.digest:
-            raise InputError("This merge was made with another reference. Merge its crystals again.")
-        merge = cls(reference)
-        merge.frames = FrameSet(stored.frames)
-        for tag, tally, sums in stored.tags:
-            if len(sums) != (own := merge._sums_of(tag)).nbytes:
-                raise Corrupt("A stored merge's sums do not fit its reference.")
-            own[:], merge.tallies[tag][:] = (
-                np.frombuffer(sums, "<i8").reshape(own.shape),
-                np.frombuffer(tally, "<i8"),
-            )
-        return merge
 
     def _sums_of(self, tag: int) -> Integers:
         if tag not in self.sums:

@@ -1,9 +1,8 @@
-"""Which crystals are the seed of a merge, and the `Reference` that they give. Both depend only on sets."""
+"""The `Reference` that the seed of a merge gives. It depends only on the set of the seed's crystals."""
 
 from dataclasses import replace
 
 import numpy as np
-import numpy.typing as npt
 
 from beamloop.errors import InputError
 from beamloop.model.quality import ANCHOR_FRAMES, Ambiguity
@@ -14,17 +13,13 @@ from beamloop.science.completeness.reflections import Symmetry, lower_symmetries
 from beamloop.science.geometry import EV_ANGSTROM
 from beamloop.science.integration.intensities import Intensities
 from beamloop.science.merging.ambiguity import Settled, anchored, held_out_score, joined, settle
-from beamloop.science.merging.groups import groups_of, reciprocal_bases
+from beamloop.science.merging.groups import groups_of
 from beamloop.science.merging.identity import hashes
 from beamloop.science.merging.reference import Reference
 from beamloop.science.merging.scaling import ERROR_OF_WHOLE, OBSERVATION, Curves, Floats, observe, scale
 from beamloop.science.merging.unique import DEN, Integers, Uniques, finest_limit_a, plain_group
 
-SEED_FRAMES = 2000
-SEED_GROWTH = 2
 MOST_OBSERVATIONS = 2_000_000  # Of a seed. They bound the time and the memory that a reference takes.
-_FURTHER = 1.05  # A frame that reaches so many times as far as nearly all of a seed is beyond it.
-_LEAST_FURTHER = 30  # Fewer such frames add nothing to the seed.
 _NODES = 40  # Of the curve.
 _LEAST_AT_A_NODE = 10  # Observations.
 _ROUNDS = 4
@@ -32,47 +27,6 @@ _SPREADS, _GROWTHS = 2 ** np.arange(-3, 3.1, 0.25), np.array([0, 0.1, 0.2, 0.4, 
 _TAILS = np.array([0, 0.1, 0.2, 0.3, 0.5])
 _OFFSET_STEP, _OFFSET_STEPS = 0.1, 40
 _LEAST_ERROR = 0.15
-
-
-def reach_of(intensities: Intensities) -> float:
-    """The highest 1/d at which these crystals were measured."""
-    hkl, first, most = intensities.reflections["hkl"].astype(np.float64), 0, 0.0
-    for star, size in zip(
-        reciprocal_bases(intensities.crystals), intensities.crystals["n_reflections"].tolist(), strict=True
-    ):
-        points, first = hkl[first : first + size] @ star, first + size
-        most = max(most, np.einsum("ij,ij->i", points, points).max(initial=0))
-    return float(np.sqrt(most))
-
-
-def _in_steps(frames: int, least: int) -> int:
-    """The most of so many frames that is `least` times a power of `SEED_GROWTH`, or all if they are fewer."""
-    while least * SEED_GROWTH <= frames:
-        least *= SEED_GROWTH
-    return min(least, frames)
-
-
-def choose_seed(runs: npt.ArrayLike, frames: npt.ArrayLike, reaches: npt.ArrayLike = 0.0) -> Integers:
-    """The places of the seed among all indexed frames of a data set, which may be given in any order.
-
-    It is `SEED_FRAMES` among the earliest 2,000, or 4,000, or 8,000 and so on: the anchors, and those with the
-    lowest hash. So it stays the same while the data set doubles, and always stands for half of it or more.
-
-    A merge ends where its seed does. So later frames whose `reach_of` is beyond it, as after the detector has moved
-    closer, add a seed of their own in the same way.
-    """
-    runs, frames = np.asarray(runs), np.asarray(frames)
-    reaches, rest = np.broadcast_to(reaches, frames.shape), np.lexsort((frames, runs))
-    chosen, span = rest[:0], _in_steps(len(rest), SEED_FRAMES)
-    while span:
-        earliest, rest = rest[:span], rest[span:]
-        ranks = hashes(runs[earliest], frames[earliest])
-        ranks[:ANCHOR_FRAMES] = 0
-        places = earliest[np.argsort(ranks, kind="stable")[:SEED_FRAMES]]
-        chosen = np.append(chosen, places)
-        rest = rest[reaches[rest] > _FURTHER * np.quantile(reaches[places], 0.99)]
-        span = _in_steps(len(rest), _LEAST_FURTHER) if len(rest) >= _LEAST_FURTHER else 0
-    return np.sort(chosen)
 
 
 def reference_from(
