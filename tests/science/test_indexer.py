@@ -7,6 +7,7 @@ import beamloop
 from beamloop.science.cell import Cell, cell_parameters
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
 from beamloop.science.indexing import Indexer, predict_spots
+from beamloop.science.indexing import indexer as indexer_module
 from tests.science import patterns
 from tests.science.patterns import is_correct
 
@@ -113,6 +114,23 @@ def test_a_crystal_among_more_spurious_peaks_than_its_own_is_kept(kind):
     for _ in range(30):
         q, truth = patterns.crystal(random, LYSOZYME, 30)
         assert is_correct(indexer.index(np.concatenate([q, kind(random, 35)]))[0].basis, [truth])
+
+
+def test_a_frame_of_ice_is_not_searched_but_a_weak_crystal_beside_ice_is_found(monkeypatch):
+    random, cell = np.random.default_rng(0), Cell.from_space_group((79.1, 79.1, 38, 90, 90, 90), "P43212")
+    indexer, searched, search = Indexer(cell), [], indexer_module._index
+    monkeypatch.setattr(
+        indexer_module, "_index", lambda q, *rest: searched.append(len(q)) or search(q, *rest)
+    )
+    for strays in (0, 2, 6) * 10:
+        searched.clear()
+        q = np.concatenate([patterns.ice(random, 36), patterns.scattered(random, strays)])
+        assert not indexer.index(q) and not indexer.has_any_lattice(q)
+        assert max(searched, default=0) < (10 if strays > 2 else 1)
+    for _ in range(30):
+        q, basis = patterns.crystal(random, cell, 10)
+        [found] = indexer.index(np.concatenate([patterns.ice(random, 36), q]))
+        assert is_correct(found.basis, [basis])
 
 
 def test_a_crystal_of_another_cell_is_told_from_peaks_without_a_lattice():

@@ -17,6 +17,7 @@ from beamloop.science.compile.jit import kernel, step
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.false_lattices import is_part_of_another_lattice
 from beamloop.science.indexing.lattice import Lattice, Tables
+from beamloop.science.indexing.powder import may_hold_a_crystal, powder_in
 from beamloop.science.indexing.solve import solve
 from beamloop.science.indexing.survey import is_periodic
 from beamloop.science.resolution import resolution_a
@@ -24,7 +25,6 @@ from beamloop.science.resolution import resolution_a
 MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
 _MAX_Q = 2.5  # In 1/angstrom. No detector reaches it.
-_RING_WIDTH, _LEAST_ON_A_RING = 0.002, 0.06  # Shares of a powder ring's radius, and of a frame's peaks.
 
 Places: TypeAlias = npt.NDArray[np.intp]
 
@@ -71,6 +71,8 @@ class Indexer:
     def has_any_lattice(self, q: npt.ArrayLike) -> bool:
         """Whether the peaks lie on a lattice of whatever cell. It tells a second crystal form from noise."""
         vectors = _as_vectors(q)
+        if (ice := powder_in(vectors).ice) is not None:
+            vectors = vectors[~ice]
         return is_periodic(vectors[_usable(vectors, self._lattice.spacing)[0]])
 
     def warm_up(self) -> None:
@@ -87,10 +89,16 @@ class Indexer:
             np.empty((most, 3, 3)),
             np.empty(len(vectors), np.intp),
         )
-        found = _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)
-        for powder in () if found else _guesses_at_powder(vectors):
-            others = np.where(powder[:, None], 0, vectors)
-            if found := _index(others, lattice.tables, lattice.spacing, table, bases, owners):
+
+        def search(peaks: Floats, is_unlikely: bool = False) -> int:
+            return _index(peaks, lattice.tables, lattice.spacing, is_unlikely, table, bases, owners)
+
+        powder = powder_in(vectors)
+        if not may_hold_a_crystal(vectors, powder, search):
+            return table[:0], bases, owners
+        found = search(vectors, powder.is_all)
+        for guess in () if found else powder.guesses:
+            if found := search(np.where(guess[:, None], 0, vectors)):
                 # What was set aside may be the rest of a plate that shares only two edges with the cell.
                 left_over, primitive = vectors[owners < 0], self.cell.to_primitive @ bases[0]
                 found = (
@@ -104,19 +112,6 @@ class Indexer:
         return table[:found], bases, owners
 
 
-def _guesses_at_powder(q: Floats) -> list[npt.NDArray[np.bool_]]:
-    """Which peaks may be those of salt or ice, and hide a weak crystal. No guesses unless a third lie on rings.
-
-    A plate has its own spots on circles too, but fewer on each.
-    """
-    lengths = np.linalg.norm(q.clip(-_MAX_Q, _MAX_Q), axis=1)
-    first, end = np.searchsorted(np.sort(lengths), np.outer((1 - _RING_WIDTH, 1 + _RING_WIDTH), lengths))
-    on_rings, on_full_rings = (end - first >= max(3, _LEAST_ON_A_RING * len(q)) + more for more in (0, 2))
-    if not on_rings.any() or 3 * on_rings.sum() < len(q):
-        return []
-    return [it for it in (on_rings, on_full_rings) if it.any()]
-
-
 def _as_vectors(q: npt.ArrayLike) -> Floats:
     vectors = np.array(q, np.float64, order="C")
     if not vectors.size:
@@ -127,7 +122,9 @@ def _as_vectors(q: npt.ArrayLike) -> Floats:
 
 
 @kernel()
-def _index(q: Floats, lattice: Tables, spacing: float, table: Table, bases: Floats, owners: Places) -> int:
+def _index(
+    q: Floats, lattice: Tables, spacing: float, is_unlikely: bool, table: Table, bases: Floats, owners: Places
+) -> int:
     """Fills in the crystals, largest first, and the number of each peak's, or -1. Returns how many there are.
 
     It is one call, since each numpy call around it cost a tenth of a clean hit.
@@ -137,7 +134,7 @@ def _index(q: Floats, lattice: Tables, spacing: float, table: Table, bases: Floa
     for place in range(len(usable)):
         for i in range(3):
             chosen[place, i] = q[usable[place], i]
-    found, found_owners = solve(chosen, lattice, len(table))
+    found, found_owners = solve(chosen, lattice, len(table), is_unlikely)
     sizes, own_lengths = np.zeros(len(found)), np.empty(len(usable))
     for owner in found_owners:
         if owner >= 0:

@@ -26,10 +26,12 @@ _N_PEAKS, _STEP_TURNS, _N_FIRSTS, _N_FITS = (32, 80, 200), (0.3, 0.2, 0.15), (4,
 
 
 @kernel()
-def solve(q: Floats, lattice: Tables, max_crystals: int) -> tuple[Floats, npt.NDArray[np.intp]]:
+def solve(
+    q: Floats, lattice: Tables, max_crystals: int, is_unlikely: bool
+) -> tuple[Floats, npt.NDArray[np.intp]]:
     """The conventional basis of each crystal, and for each peak the number of its crystal, or a negative one.
 
-    `q` is sorted by length.
+    `q` is sorted by length. If a crystal `is_unlikely`, the search ends unless its least effort finds one.
     """
     owners, left = np.empty(len(q), np.intp), np.empty((len(q), 3))
     for peak in range(len(q)):
@@ -39,7 +41,14 @@ def solve(q: Floats, lattice: Tables, max_crystals: int) -> tuple[Floats, npt.ND
     n_left = _gather_unexplained(q, owners, left)
     while n_left >= MIN_PEAKS + 5 * (n_crystals > 0) and n_found < max_crystals:
         members = np.zeros(n_left, np.bool_)
-        if not _search(left[:n_left], lattice, 2 if n_crystals else 3, found[n_found], members):
+        if not _search(
+            left[:n_left],
+            lattice,
+            2 if n_crystals else 3,
+            is_unlikely and not n_found,
+            found[n_found],
+            members,
+        ):
             break
         owner, place = n_crystals, 0
         for earlier in range(n_found):
@@ -64,7 +73,12 @@ def solve(q: Floats, lattice: Tables, max_crystals: int) -> tuple[Floats, npt.ND
 
 @kernel(inline="always")
 def _search(
-    q: Floats, lattice: Tables, n_efforts: int, basis: Floats, members: npt.NDArray[np.bool_]
+    q: Floats,
+    lattice: Tables,
+    n_efforts: int,
+    is_unlikely: bool,
+    basis: Floats,
+    members: npt.NDArray[np.bool_],
 ) -> bool:
     """Whether there is a crystal. The best one's primitive `basis` and `members` are filled in."""
     evidence, certain = 0.0, False
@@ -89,7 +103,7 @@ def _search(
                 counts[best] = 0
             if certain:
                 break
-        if certain or (evidence > 0 and effort > 0):
+        if certain or (effort > 0 if evidence > 0 else is_unlikely):
             break
     if evidence > 0:
         first = np.empty((3, 3))

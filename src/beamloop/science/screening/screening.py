@@ -20,7 +20,7 @@ from beamloop.science.compile.jit import kernel, step
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
 from beamloop.science.geometry.panel import Panel
 from beamloop.science.reduction.photons import Array
-from beamloop.science.screening.laue import MOST_PEAKS, has_rows
+from beamloop.science.screening.laue import buffers_for_rows, has_rows
 
 
 class Finding(IntFlag):
@@ -37,6 +37,8 @@ class Finding(IntFlag):
 
 
 ICE_RINGS_A = (3.897, 3.669, 3.441, 2.671, 2.249, 2.072, 1.948, 1.918, 1.883)
+# A frame of powder with no more other peaks holds no crystal. The indexer needs five, of which two may fall on a ring.
+MOST_STRAYS = 2
 SOLVENT_RING_A = 3.2
 DRIFT_PHOTONS = 0.15
 
@@ -80,6 +82,7 @@ class Screener:
 
         `rules` are the epoch's. Under 0, a pixel's width is taken at the first corner, and a lattice is looked for only
         in a frame that would be dropped, among all its peaks. Before 3, a streak must hold a quarter of the peaks.
+        Before 4, a lattice is looked for even in a frame of nothing but ice.
         """
         if len(q) != rows["n_peaks"].sum():
             raise ValueError(f"The rows have {rows['n_peaks'].sum()} peaks, but there are {len(q)} vectors")
@@ -135,7 +138,7 @@ def _screen(
     rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, rules: int, findings: Array
 ) -> None:
     first, radii, aside = 0, np.empty(len(q) + _LANES, np.float32), np.empty(len(q), np.bool_)
-    room, spare = np.empty((2, MOST_PEAKS), np.float32), np.empty(len(q), np.bool_)
+    room, spare = buffers_for_rows(), np.empty(len(q), np.bool_)
     for number, row in enumerate(rows):
         drifted = abs(row["offset"]) > DRIFT_PHOTONS or row["flags"] & RowFlag.MODULE_DRIFT.value != 0
         found = (
@@ -178,11 +181,16 @@ def _screen(
             # A row is judged by the trials that flagged it, so that a stored result still agrees with it.
             long_edges = full_trial or not row["flags"] & RowFlag.ARTEFACTS.value
             mostly = nearly_all or (rules > 0 and on_rings >= max(others, 1))
-            if mostly and not on_line and has_rows(q[first:last], pixel_q, enough, long_edges, room):
+            only_ice = rules > 3 and plainly_ice and n_peaks - on_ice <= MOST_STRAYS and 2 * fullest < on_ice
+            if (
+                mostly
+                and not (on_line or only_ice)
+                and has_rows(q[first:last], pixel_q, enough, long_edges, room)
+            ):
                 found &= ~(Finding.ICE.value | Finding.SALT.value)
             elif nearly_all and (plainly_ice or recurs):
                 # With salt in the same frame, a crystal's spots are mostly those that lie nearest the beam.
-                spared = rules > 0 and long_edges and not on_line and left > _INNER_PEAKS
+                spared = rules > 0 and long_edges and not (on_line or only_ice) and left > _INNER_PEAKS
                 if spared:
                     inner = q[first:last][np.argsort(radii[:left])[:_INNER_PEAKS]]
                     spared = has_rows(inner, pixel_q, enough, long_edges, room)
