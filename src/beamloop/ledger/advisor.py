@@ -14,11 +14,12 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple, NoReturn
 
 import numpy as np
+import xxhash
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from beamloop.advice.question import Answer, Question, hits_to_check
-from beamloop.advice.reach import Earlier, sparing_a_sound_start, with_reach
+from beamloop.advice.reach import MOST_REACHED, Earlier, sparing_a_sound_start, with_reach
 from beamloop.advice.wording import with_words
 from beamloop.control.epoch_map import basis_of
 from beamloop.errors import BeamloopError
@@ -45,6 +46,8 @@ CHECK_CPU_SHARE = 0.02  # Where hits are slow to index, checks are spaced out to
 START_HITS, START_S = 40, 60.0  # So many hits stand for the start of an epoch, if they come within this time.
 RETRY_AFTER_S = 10.0
 RECENT_EPOCHS = 16
+MOST_REMEMBERED = 2048  # Epochs whose own advice is kept. Older ones are judged by their indexing rates.
+MOST_LOOKED_BACK = 2 * MOST_REACHED  # Steady epochs.
 MOST_PAGES = 300
 # The analyses get this share of one core over a shift, and may run ahead of that by so much.
 # Checks go on when that is spent. An analysis that a failed check asks for may run twice as far ahead.
@@ -52,6 +55,7 @@ CPU_SHARE, BURST_CPU_S = 0.05, 120.0
 
 _CRYSTAL = Mark.HIT.value | Mark.USABLE.value
 _NO_PROTEIN = (Finding.ICE | Finding.SALT).value << FINDINGS_SHIFT
+_OUTLINE = np.dtype([("basis", "<u8"), ("refined", "<u4"), ("indexed", "<u4")])
 
 Analyse = Callable[[Question], Awaitable[Answer]]
 
@@ -96,6 +100,7 @@ class Advisor:
         self._measured: dict[int, Advice] = {}  # By epoch.
         self._search: _Search | None = None
         self._paid_at = -math.inf  # When the budget will have made up for the CPU time used so far.
+        join.columns.of(_outline, _OUTLINE)  # From now on it is filled as the epochs go by.
 
     async def run(self, active: Callable[[], bool], give: Callable[[Advice], None]) -> NoReturn:
         while True:
@@ -114,18 +119,23 @@ class Advisor:
                     await self._measure(epoch_entries, watch)
                     # What an earlier epoch has shown changes the reach of the newest offer too.
                     for number in sorted({epoch_entries.epoch.number, max(self._measured)}):
-                        self._measured[number] = with_reach(self._measured[number], self._before(number))
+                        advice = self._measured[number]
+                        self._measured[number] = with_reach(advice, self._before(advice))
                         give(self._measured[number])
+                    if len(self._measured) > MOST_REMEMBERED:
+                        del self._measured[min(self._measured)]
             except BeamloopError as error:
                 log.warning("no advice on epoch %d for now: %s", epoch_entries.epoch.number, error)
                 watch.not_before = self._host.now() + RETRY_AFTER_S
 
-    def _before(self, number: int) -> Iterator[Earlier]:
-        for epoch_entries in reversed(self._join.entries_by_epoch[:number]):
-            if (epoch := epoch_entries.epoch).kind == "steady":
-                own, basis, totals = self._measured.get(epoch.number), basis_of(epoch), epoch_entries.totals
-                own = own if own and own.basis == basis else None
-                yield Earlier(epoch.number, basis, own, totals["refined"], totals["indexed"])
+    def _before(self, advice: Advice) -> Iterator[Earlier]:
+        """The steady epochs before its own that an offer can reach, newest first. None of them is read."""
+        rows = self._join.columns.of(_outline, _OUTLINE)[: advice.epoch]
+        numbers, wanted = np.flatnonzero(rows["basis"])[::-1][:MOST_LOOKED_BACK], _digest(advice.basis)
+        for number, (basis, refined, indexed) in zip(numbers.tolist(), rows[numbers].tolist(), strict=True):
+            own = self._measured.get(number)
+            own = own if own and _digest(own.basis) == basis else None
+            yield Earlier(number, advice.basis if basis == wanted else "", own, refined, indexed)
 
     def _due(self, now: float, may_analyse: bool) -> tuple[EpochEntries, _Watch] | None:
         """The newest epoch that has enough new hits."""
@@ -221,6 +231,18 @@ class Advisor:
         blank = Advice(epoch.number, basis_of(epoch), len(hits.frames), of_hits)
         geometry = self._join.reader.geometry_of(epoch).supplied(distance_of(epoch))
         return Question(blank, [hit.q for hit in hits.each()], geometry, hits.cell)
+
+
+def _outline(epoch_entries: EpochEntries) -> tuple[int, int, int]:
+    """What decides whether an offer reaches this epoch. All 0 for a transition."""
+    if epoch_entries.epoch.kind != "steady":
+        return 0, 0, 0
+    totals = epoch_entries.totals
+    return _digest(basis_of(epoch_entries.epoch)), totals["refined"], totals["indexed"]
+
+
+def _digest(basis: str) -> int:
+    return xxhash.xxh3_64_intdigest(basis.encode()) | 1
 
 
 def _needs_analysis(watch: _Watch, all_hits: int, now: float) -> bool:
