@@ -16,7 +16,7 @@ from beamloop.model.tags import Tagging
 
 WITHOUT_A_MOVE = ("restart", "late", "leap")  # These causes of an epoch are the detector's, and move no knob.
 
-SCREENING = 3  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
+SCREENING = 4  # The rules of new experiments. Raise it with any change of what a stored row is found to be.
 LEAST_SCREENING = 2  # An older experiment goes on with these, which every build in a rolling restart knows.
 
 
