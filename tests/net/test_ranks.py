@@ -110,7 +110,8 @@ AskEarlier AskEarlierLists AskHoldings AskKept AskMembers AskPulse AskRange AskS
 CopyFromArchive EarlierBatches EarlierHeld EarlierStock EarlierTaken FetchBatches FetchTables Fetched
 FollowLog Followed Holdings InRange JoinedTables OpenEarlierArchive Probe PullBatches Pulled Pulse StoreRead
 Echo OpenReports ReportSeen TellEarlierArchive _WithBatches
-AskEpochLayout AskIndexedCounts AskIndexedFrames AskMergePlans EpochLayout MergePlans MergedFigures
+AskDataSetPlans AskEpochLayout AskEpochRows AskEpochWindows AskIndexedFrames DataSetPlans EpochLayout
+EpochWindows MergedFigures
 """
 
 
