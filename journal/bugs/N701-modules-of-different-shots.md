@@ -1,6 +1,6 @@
 # N701: modules of different shots are joined
 
-**State.** Fixed for ports that are out of step by whole acquisitions. Open for a module that begins one shot later with the same number.
+**State.** Fixed for ports that are out of step by whole acquisitions. A module that begins a shot later with the same number is masked once hits have shown it. Its frames until then stay mixed.
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
@@ -35,3 +35,6 @@ Without files, 4 of 2,000 fresh stories with three faults mix or double shots, a
 **Its limit.** The numbers fall without an id, and a stream also loses the frames around that fall. `test_a_port_that_lost_the_acquisition_before_a_first_fall_is_not_joined_with_it` is expected to fail.
 
 **Its cost.** A detector that sets its numbers back without ids saves only its first acquisition, until its user does what the alarm says.
+
+**A module that begins a shot later.** Hits light all modules at once, so the gateway now compares when each port flashes: see [modules out of step](../modules-out-of-step.md), which also says what cannot be noticed.
+The test that was expected to fail now has hits, and passes for six layouts. `test_a_module_that_is_out_of_step_is_masked_before_any_hit_has_come` keeps its story of blanks, and is expected to fail.

@@ -1,6 +1,6 @@
 # N702: one dead module stops all verdicts
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 3
 
@@ -17,3 +17,10 @@ A cure needs the missing modules in each epoch's setup. An agent that masks the 
 **Test.** `test_frames_enter_verdicts_though_a_port_has_been_dead_from_the_start` in `tests/adapters/test_jungfrau_steering.py`, expected to fail.
 
 **Cost.** None.
+
+**Fix.** A mask no longer erases pixels (N2001), which ends the objection above. The gateway steers a new reduction setting, `dead_rows`, once a port has been missing for 2 s of frames, and lifts it
+5 s after the port is back. That is an ordinary command, so it opens an epoch, and the log says who sent it. A new run was weighed instead. But its epoch continues the one before, so the lost hits would have been laid to the last move.
+
+**Its test.** `test_a_dead_module_gets_an_epoch_of_its_own_whose_frames_enter_verdicts` replaces the one above. It kills a module from the start and midway, and brings it back.
+
+**Its cost.** The frames of the first 2 to 3 s enter no verdict. The command ends a trial, and makes the edge nodes read their files again, as a new mask does. The gateway learns the epoch from a first command that is rejected.

@@ -1,6 +1,6 @@
 # N704: an undated backlog that begins with its series goes unseen
 
-**State.** Beyond fixing.
+**State.** Fixed for a JUNGFRAU, behind slsReceiver's socket. Beyond fixing for a DECTRIS stream with `stream_delay_s`.
 
 **Rank.** L
 
@@ -21,3 +21,7 @@
 **Test.** `test_an_undated_series_that_is_held_up_from_its_start_does_not_count_under_the_next_setting` in `tests/adapters/test_dectris_lateness.py` has a case that passes, and one that is expected to fail. No real process was run for it.
 
 **Cost.** After such a backlog, results are stale for 2 s more.
+
+**A JUNGFRAU.** There `stream_delay_s` is not optional, so this was on by default. The argument above assumes that the gateway only listens. It now asks: see [dating by PING](../dating-by-ping.md).
+`test_a_stream_that_is_held_up_from_its_first_frame_does_not_count_under_the_next_setting` in `tests/adapters/test_jungfrau_stream.py` passes also for a stream that never catches up.
+What is left is a constant delay inside slsReceiver, before its socket. That is what `stream_delay_s` declares.
