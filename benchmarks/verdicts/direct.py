@@ -17,7 +17,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
 from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.tally import TALLY, count_slice
-from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import BRIEF_S
 from benchmarks.verdicts.jet import Frames, Setting
 from benchmarks.verdicts.looking import TICK_S, WatchedShift
 
@@ -85,7 +85,7 @@ class Stay:
 
 class DirectShift(WatchedShift):
     def __init__(
-        self, seed: int, rate_hz: float, every_look: bool = False, declared_s: float | None = UNSETTLED_S
+        self, seed: int, rate_hz: float, every_look: bool = False, declared_s: float | None = BRIEF_S
     ) -> None:
         super().__init__(seed, rate_hz, every_look, declared_s)
         self.review = VerdictState(self.grid, new_sample=lambda stay: stay, memory=self.memory)

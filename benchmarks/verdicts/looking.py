@@ -14,12 +14,12 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import Report
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from beamloop.verdicts.jet.upset import UNSETTLED_S
 from beamloop.verdicts.shift.knob_memory import KnobMemory
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
 TICK_S = 0.05
 BUSY_S, LOOK_GROWTH = 3.2, 0.15
+BUSY_AFTER_WAIT_S = 1.5
 SETTLE_S = 0.1  # Settled frames that the transition takes in.
 EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
 PUBLISH_S = 0.03
@@ -60,16 +60,18 @@ class WatchedShift(ABC):
         seconds = self.jet.slow_random.uniform(setting.seconds, max(setting.longest_s, setting.seconds))
         frames, looked_s = self.jet.frames(setting, round(seconds / TICK_S) * TICK_S), 0.0
         self.steps = frames.steps
+        self._wait_s = 0.0  # Until the first result gives it.
         for elapsed_s in self._capture("steady", frames, setting):
-            growth = 1.0 if elapsed_s < UNSETTLED_S else LOOK_GROWTH
+            growth = 1.0 if elapsed_s < self._wait_s else LOOK_GROWTH
             if self.watching and (self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + growth)):
-                looked_s = elapsed_s
-                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self._report(self._epoch.number)
+                looked_s, report = elapsed_s, self._report(self._epoch.number)
+                self._wait_s = report.verdict.wait_s
+                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, report
 
     def _is_busy(self, elapsed_s: float) -> bool:
         return (
             self.every_look
-            or UNSETTLED_S - TICK_S < elapsed_s < BUSY_S
+            or -TICK_S < elapsed_s - self._wait_s < BUSY_AFTER_WAIT_S
             or any(0 <= elapsed_s - at_s < BUSY_S for at_s, _ in self.steps)
         )
 

@@ -24,7 +24,7 @@ from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, R
 from beamloop.model.tags import Tagging
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
-from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import BRIEF_S
 from benchmarks.verdicts.centre import BUILT_IN, Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Setting
 from benchmarks.verdicts.looking import TICK_S, WatchedShift
@@ -56,7 +56,7 @@ class Shift(WatchedShift):
         rate_hz: float,
         at_hutch: bool = True,
         every_look: bool = False,
-        declared_s: float | None = UNSETTLED_S,
+        declared_s: float | None = BRIEF_S,
     ) -> None:
         super().__init__(seed, rate_hz, every_look, declared_s)
         self.centre = Centre(indexer, self.jet.random)

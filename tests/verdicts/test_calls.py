@@ -19,7 +19,7 @@ from beamloop.model.results import Verdict
 from beamloop.verdicts import estimate, mixture
 from beamloop.verdicts.counts import outcomes, rates, strata
 from beamloop.verdicts.jet import steps, wander
-from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import BRIEF_S
 from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, finished, flags
 
 
@@ -181,7 +181,7 @@ def test_a_call_near_the_threshold_does_not_flicker():
         verdict = hand.report().verdict
         seen.append(verdict.hit_rate)
         change = verdict.change.get("hit_rate")
-        assert change or hand.epoch_entries.captured / GRID.rate_hz < UNSETTLED_S
+        assert change or hand.epoch_entries.captured / GRID.rate_hz <= BRIEF_S
         assert bool(change and change.low >= 1) == (verdict.hit_rate == "better")
     assert [call for call, _ in groupby(seen)] == ["undecided", "better"]
 
@@ -371,7 +371,7 @@ def seconds_to_call(factor, slow_swing=0.0):
 
 @pytest.mark.parametrize(("factor", "most_s"), [(3, 1.3), (2, 1.3), (1.45, 2.6)])
 def test_a_twofold_change_is_called_once_the_jet_has_settled_and_a_smaller_one_later(factor, most_s):
-    assert UNSETTLED_S <= seconds_to_call(factor) <= most_s
+    assert BRIEF_S <= seconds_to_call(factor) <= most_s
 
 
 def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():

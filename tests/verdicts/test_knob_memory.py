@@ -182,7 +182,8 @@ def test_a_steered_threshold_does_not_wait_for_knobs_that_stood_still():
 @pytest.mark.parametrize("upset", [0.0, 0.5, 1.0])
 def test_a_gain_that_shows_only_after_a_declared_upset_is_called(upset):
     verdicts = Shift(valve=8.0).move("valve", np.r_[level(upset * USUAL, 8), level(2 * USUAL, 20)], every_s=1)
-    assert {it.hit_rate for it in verdicts[:10]} == {"undecided"}
+    assert {it.hit_rate for it in verdicts[:8]} == {"undecided"}
+    assert "worse" not in {it.hit_rate for it in verdicts}
     assert (verdicts[-1].hit_rate, verdicts[-1].yield_) == ("better", "better")
     assert verdicts[-1].change["yield"].value == pytest.approx(2, rel=0.1)
     means = {0.0: ("1.44", "1.45"), 0.5: ("1.58", "1.59"), 1.0: ("1.73", "1.74")}[upset]

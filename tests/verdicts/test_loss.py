@@ -10,7 +10,8 @@ from beamloop.verdicts.contrast import contrast, tag_ratios
 from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.tag_tally import count_tag, with_own_loss
 from beamloop.verdicts.counts.tally import TALLY, count_slice
-from beamloop.verdicts.evidence import Lessons, weigh
+from beamloop.verdicts.evidence import weigh
+from beamloop.verdicts.lessons import Lessons
 from tests.ledger.entries_by_epoch import BLANK, HIT
 
 

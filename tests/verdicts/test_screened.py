@@ -12,7 +12,8 @@ from beamloop.model.records import Status
 from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.tally import TALLY, count_slice
-from beamloop.verdicts.evidence import Lessons, weigh
+from beamloop.verdicts.evidence import weigh
+from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.trial.alternation import yield_of
 from benchmarks.verdicts.centre import BUILT_IN

@@ -14,8 +14,6 @@ from benchmarks.verdicts.watch import play
 
 CASES = {case.name: case for case in SPEED + TRUST}
 
-LATE = pytest.mark.xfail(strict=True, reason="A twofold change waits until it is shown to be no slow upset.")
-
 
 @cache
 def few_changes(name, run):
@@ -28,8 +26,8 @@ def few_changes(name, run):
 @pytest.mark.parametrize(
     ("name", "deadline_s"),
     [
-        pytest.param("10% over 0.5 s, expensive", 4, marks=LATE),
-        pytest.param("edge crash", 3, marks=LATE),
+        ("10% over 0.5 s, expensive", 4),
+        ("edge crash", 3),
         ("ledger failover, expensive", 5),
     ],
 )
@@ -71,7 +69,7 @@ def test_the_yield_follows_a_twofold_change_of_the_indexing_rate_in_time(deadlin
     ],
 )
 def test_changes_without_effect_get_no_verdict_and_intervals_hold_throughout(name, monkeypatch):
-    monkeypatch.setattr(looking, "UNSETTLED_S", 0)  # Intervals are shown before a verdict can come.
+    monkeypatch.setattr(looking.WatchedShift, "_is_busy", lambda _, elapsed_s: elapsed_s < 3.2)
     assert [(change.wrong, change.uncovered) for change in few_changes(name, run=2)] == [(set(), set())] * 3
 
 
@@ -86,6 +84,5 @@ def test_the_sweep_also_runs_without_the_fold_and_the_scheduler():
         assert not change.wrong
 
 
-@LATE
 def test_twofold_changes_on_a_calm_jet_are_called_within_two_seconds():
     assert all(change.time_s("yield_") <= 2 for change in few_direct_changes())

@@ -10,7 +10,6 @@ import pytest
 
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.results import SoFar
-from beamloop.verdicts import risk
 from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY
 from benchmarks.verdicts import so_far
 from benchmarks.verdicts.cases import Case
@@ -44,13 +43,6 @@ def wrong_share(start, step=so_far.no_effect, *, shifts, moves):
     case = Case("", start, step, hit_probs=(0.2,), rate_hz=2000, changes_a_run=moves, declared_s=None)
     played = [move for run in range(shifts) for move in play(case, run, 0)]
     return np.mean([bool(it.wrong) for it in [it for it in played if it.after.carries_upset] or played])
-
-
-def test_the_shares_of_the_risk_stay_within_it():
-    assert (
-        max(sum(risk.SHAM_SHARES.values()), risk.SO_FAR_AT_THE_FLOOR, risk.UNSEEN_STEP_SHARE / np.e)
-        <= risk.ALLOWED
-    )
 
 
 @pytest.mark.parametrize(("factor", "call"), [(2, "higher"), (0.5, "lower")])

@@ -9,7 +9,7 @@ from functools import cache
 import numpy as np
 import pytest
 
-from beamloop.verdicts.jet.moves import Memory, priors
+from beamloop.verdicts.jet.beliefs import Memory, priors
 from beamloop.verdicts.jet.wander import CRYSTALS, JET
 from benchmarks.verdicts.cases import ODD_SPEED, ODD_TRUST
 from benchmarks.verdicts.watch import play
@@ -54,8 +54,8 @@ def test_the_first_move_to_upset_the_jet_for_seconds_seldom_gets_a_verdict():
 def test_a_rough_jet_is_feared_as_much_after_a_drifting_one_as_after_a_calm_one():
     def fear(drift):
         belief = 1.0 * ((JET.drift == drift) & (JET.size == 0.02) & (JET.time_s == 0.5))
-        jet = priors(Memory(belief), CRYSTALS.first_belief, CRYSTALS.first_belief)[0]
-        return jet.feared[0, (JET.size >= 0.3) & (JET.time_s >= 2)].sum()
+        jet = priors(Memory(belief), CRYSTALS.first_belief, CRYSTALS.first_belief, may_upset=True)[0]
+        return jet.feared[(JET.size >= 0.3) & (JET.time_s >= 2)].sum()
 
     assert fear(0.46) == pytest.approx(fear(0.0), rel=0.01)
 

@@ -7,7 +7,7 @@ right, or it may have ended with those settings, and then the first is. So a cal
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -21,13 +21,17 @@ from beamloop.verdicts.counts import empty_end
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.counts.stoppage import is_the_moves_doing
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
-from beamloop.verdicts.evidence import Evidence, Lessons
-from beamloop.verdicts.explanation import Question, explain
-from beamloop.verdicts.jet.steps import PRIOR_STEPS, PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
+from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.explanation import Question, Words, explain
+from beamloop.verdicts.jet.levels import Levels
+from beamloop.verdicts.jet.steps import SHORTEST_PART_S, STEP_VARIANCE
+from beamloop.verdicts.jet.upset import BRIEF_S
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
+from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
-from beamloop.verdicts.risk import GAP_RISK
+from beamloop.verdicts.risk import ALLOWED, GAP_RISK, STEP_FEAR, early_strictness
+from beamloop.verdicts.shams import widening
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
 
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
@@ -74,10 +78,14 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     if _stopped_the_jet(pair):
         return _on_a_stopped_jet(pair.later, terms)
     backwards, standing = terms.backwards, dict(zip(STANDARDS, terms.standing, strict=True))
-    ends = ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile)
+    strictness = early_strictness(pair.later.seconds) * ALLOWED / (ALLOWED - pair.later.wait_risk)
+    terms = terms._replace(strictness=terms.strictness * strictness)
+    ends = _ends(pair, pair.later.start)
     if "resolution" in ends:
         ends["resolution"] = ends["resolution"].widened(math.log1p(terms.resolution_doubt))
     changes = {metric: _on_both_routes(pair, metric, ratio) for metric, ratio in ends.items()}
+    if not pair.later.has_settled:
+        changes = {metric: _Change.of(change.ends, _ANYTHING) for metric, change in changes.items()}
     ratios = {metric: change.ratio for metric, change in changes.items()}
     new, old = (pair.earlier.end, pair.later.start) if backwards else (pair.later.start, pair.earlier.end)
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
@@ -85,14 +93,7 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     for metric, change in changes.items():
         if terms.hits_differ and metric in ("hit_rate", "index_rate"):
             continue
-        standard = STANDARDS[metric]
-        factors = {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}
-        if metric == "yield" and factors:
-            standard = YIELD_AFTER_A_FACTOR
-            if factors == {
-                calls["hit_rate"]
-            }:  # That call has ruled out the fears, and nothing speaks against it.
-                change = change.without_fear()
+        standard, change = _to_test(metric, change, calls)
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
         calls[metric], found = _call(change, standard, margin, standing[metric], terms)
         nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))
@@ -106,20 +107,59 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     question = Question(
         calls, limits, ratios, pair.earlier, pair.later, pair.gap_s, drift, least, terms.is_open
     )
-    headline, detail = _on_an_empty_stay(pair, terms) or explain(question)
+    empty = _on_an_empty_stay(pair, terms)
+    words = Words(*empty, "see_detail") if empty else explain(question)
+    chances: tuple[float | None, float | None] = None, None
+    if calls["yield"] == "undecided" and "yield" in limits and _says_something(limits["yield"]):
+        higher, lower = STANDARDS["yield"].chances(
+            ratios["yield"].inverse() if backwards else ratios["yield"]
+        )
+        chances = round(higher, 2), round(lower, 2)
     return Verdict(
         terms.against,
         calls["hit_rate"],
         calls["index_rate"],
         calls["yield"],
         calls["resolution"],
-        headline=headline,
+        headline=words.headline,
         change={metric: each for metric, each in limits.items() if _says_something(each)},
-        detail=detail,
+        detail=words.detail,
         frames=new.frames,
         held_s=round(question.went_back_s or pair.later.seconds, 1),
         wait_s=round(pair.later.wait_s, 1),
+        chance_better=chances[0],
+        chance_worse=chances[1],
+        settled_by=words.settled_by,
     )
+
+
+def quick_signs(pair: Pair, metrics: Collection[str]) -> dict[str, float]:
+    """The sign of each of these rates that would be called, if the move could make no upset."""
+    ends, calls, signs = _ends(pair, pair.later.quick or pair.later.start), dict[str, Call](), {}
+    for metric in (metric for metric in STANDARDS if metric in ends and metric != "resolution"):
+        standard, change = _to_test(metric, _on_both_routes(pair, metric, ends[metric]), calls)
+        if standard.stricter(early_strictness(pair.later.seconds)).differs_from_one(change.ratio):
+            signs[metric] = math.copysign(1.0, change.ratio.log_value)
+            calls[metric] = "better" if signs[metric] > 0 else "worse"
+    return {metric: sign for metric, sign in signs.items() if metric in metrics}
+
+
+def _ends(pair: Pair, start: Levels) -> dict[str, Estimate]:
+    """This level of the later stay over that at the end of the earlier one, without the drift in between."""
+    ratios = ratios_between(start, pair.earlier.end, pair.later.lessons.profile)
+    factor = widening(pair.earlier.lessons, start.seconds)
+    return {
+        metric: ratio.blurred(1.0 if metric == "resolution" else factor) for metric, ratio in ratios.items()
+    }
+
+
+def _to_test(metric: str, change: "_Change", calls: Mapping[str, Call]) -> tuple[Standard, "_Change"]:
+    """The standard for a metric and what it is applied to, given the calls on the metrics before it."""
+    factors = {calls.get("hit_rate"), calls.get("index_rate")} & {"better", "worse"}
+    if metric != "yield" or not factors:
+        return STANDARDS[metric], change
+    # A call on the hit rate has ruled out the fears, unless the indexing rate speaks against it.
+    return YIELD_AFTER_A_FACTOR, change.without_fear() if factors == {calls.get("hit_rate")} else change
 
 
 def _last_hit_rate(stay: Evidence) -> float:
@@ -130,7 +170,7 @@ def _last_hit_rate(stay: Evidence) -> float:
 
 def _on_an_empty_stay(pair: Pair, terms: Terms) -> tuple[str, str] | None:
     """The headline and the detail, if the later stay lost its jet or its beam before it could be judged."""
-    if terms.backwards or pair.later.has_settled:
+    if terms.backwards or pair.later.seconds >= max(pair.later.wait_s, BRIEF_S):
         return None
     return empty_end.describe(
         pair.later.empty_end, _last_hit_rate(pair.earlier), follows_a_move=pair.move_s is not None
@@ -142,8 +182,9 @@ def _stopped_the_jet(pair: Pair) -> bool:
     if pair.move_s is None or not hit_rate:
         return False
     old = earlier.stoppage._replace(unseen_s=earlier.stoppage.unseen_s + pair.gap_s - pair.move_s)
+    wait_s, watched_s = max(later.wait_s, BRIEF_S), earlier.lessons.watched_s
     return is_the_moves_doing(
-        later.stoppage, old, pair.move_s, later.wait_s, watched_s=earlier.lessons.watched_s, hit_rate=hit_rate
+        later.stoppage, old, pair.move_s, wait_s, watched_s=watched_s, hit_rate=hit_rate
     )
 
 
@@ -167,6 +208,10 @@ class _Change(NamedTuple):
     gap: Errors  # How far it may have gone by itself in between.
     ratio: Estimate  # With both.
 
+    @classmethod
+    def of(cls, ends: Estimate, gap: Errors) -> "_Change":
+        return cls(ends, gap, replace(ends, errors=ends.errors.plus(gap)))
+
     def without_fear(self) -> "_Change":
         return _Change(self.ends.without_fear(), self.gap, self.ratio.without_fear())
 
@@ -186,9 +231,7 @@ def _on_both_routes(pair: Pair, metric: str, ends: Estimate) -> _Change:
         )
         ends = ends.reaching(max(straight, by_moves + most), max(straight, by_moves - least))
         gap = min(gap, along, key=lambda errors: errors.variance)
-    if not pair.later.has_settled:
-        gap = _ANYTHING
-    return _Change(ends, gap, replace(ends, errors=ends.errors.plus(gap)))
+    return _Change.of(ends, gap)
 
 
 def _call(
@@ -229,7 +272,7 @@ def _gap_errors(pair: Pair, *, along: bool) -> Mapping[str, Errors]:
     unwatched_s = max(pair.gap_s - pair.between.seconds, 0.0)
     gap_s = unwatched_s if along else pair.gap_s
     walk_s, unseen = min(gap_s, LONGEST_WALK_S), _unseen_drift(gap_s)
-    chance = -math.expm1(-unwatched_s * (after.steps + PRIOR_STEPS) / (after.watched_s + PRIOR_WATCHED_S))
+    chance = after.chance_of_step(unwatched_s)
     if not along and after.steps - len(pair.later.steps) > before.steps and pair.between.seconds > 1:
         chance = 1.0
     # No step is found that lies right beside a move.
@@ -249,4 +292,4 @@ def _step_errors(chance: float, blind_s: float, lessons: Lessons) -> Errors:
     again = -math.expm1(-blind_s * count / (lessons.watched_s + SAME_STEP_PRIOR_S))
     weights = np.r_[(1 - again) * np.array([1 - chance, chance]), np.full(len(sizes), again) / len(sizes)]
     variances = np.r_[0.0, STEP_VARIANCE, np.full(len(sizes), SAME_STEP_VARIANCE)]
-    return Errors.of(weights, weights, np.r_[0.0, 0.0, sizes], variances)
+    return Errors.of(weights, np.r_[weights[0], STEP_FEAR * weights[1:]], np.r_[0.0, 0.0, sizes], variances)

@@ -11,6 +11,7 @@ import math
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from scipy.special import ndtr
 
 from beamloop.model.results import Call, Interval
 from beamloop.science.compile.jit import kernel
@@ -27,9 +28,10 @@ ANY_VARIANCE = 100.0  # Of a value that could be anything.
 # Where the truth may lie if it is not the value tested: a weight, and a distance either way and a spread in units of
 # `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
-# For a test that must be quick for a twofold change. The first row is for ordinary changes. More weight on it calls
-# more of those, and makes twofold and tenfold ones late: see journal/ordinary-changes.md.
-_AT_THE_EFFECT = np.array([(0.13, 0, 0.5), (0.66, 1, 0.09), (0.06, 1.9, 0.45), (0.13, 3.3, 1), (0.02, 0, 4)])
+# For a move. Most change a rate by a fifth to twofold, and weight on smaller changes mostly makes false calls.
+_OF_A_MOVE = np.array([(0.1, 0, 0.2), (0.45, 0.5, 0.2), (0.33, 1, 0.3), (0.12, 0, 3)])
+REVERSED_WEIGHT = 0.03  # The most that may be feared of a change in the other direction than is called.
+IDLE_SHARE = 1 / 3  # Of the moves are taken to change nothing, where a chance is given.
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
 _FURTHEST = 30.0  # Of a limit from the value.
@@ -79,6 +81,16 @@ class Estimate(msgspec.Struct, frozen=True, gc=False):
             -self.log_value, self.above, self.below, self.errors.negated(), reducible=self.reducible
         )
 
+    def blurred(self, factor: float) -> "Estimate":
+        """With random errors that are this many times as large."""
+        if factor == 1:
+            return self
+        below, above = (
+            replace(side, variance=factor**2 * side.variance) for side in (self.below, self.above)
+        )
+        errors = replace(self.errors, variances=factor**2 * self.errors.variances)
+        return replace(self, below=below, above=above, errors=errors)
+
     def without_fear(self) -> "Estimate":
         return replace(self, errors=replace(self.errors, feared=self.errors.expected))
 
@@ -105,7 +117,7 @@ class Standard:
     odds: float
     effect: float  # The usual size of a log change.
     higher_is_better: bool = True
-    is_aimed: bool = False  # At a change of just that size.
+    is_aimed: bool = False  # At the changes that moves usually make.
 
     def stricter(self, factor: float) -> "Standard":
         return self if factor == 1 else dataclasses.replace(self, odds=self.odds * factor)
@@ -136,9 +148,37 @@ class Standard:
 
     def differs_from_one(self, ratio: Estimate) -> bool:
         sign = 1 if ratio.log_value > 0 else -1
-        bound, normals = self._normals(ratio, sign, _AT_THE_EFFECT if self.is_aimed else _ANYWHERE)
+        bound, normals = self._normals(ratio, sign, _OF_A_MOVE if self.is_aimed else _ANYWHERE)
         error = abs(ratio.log_value) - bound
-        return error > 0 and _excess(error, *normals, self.odds) >= 0
+        if error <= 0 or _excess(error, *normals, self.odds) < 0:
+            return False
+        # One event may make it a rise and another a fall. Then it surely differs, but has no direction.
+        _, centres, sharpness = normals[0].T
+        reversed_ = (normals[0][:, 0] / sharpness).dot(ndtr((centres - error) * sharpness))
+        return bool(reversed_ < REVERSED_WEIGHT)
+
+    def chances(self, ratio: Estimate) -> tuple[float, float]:
+        """That the truth is above 1, and that it is below. The rest is the chance that the move did nothing."""
+        side = ratio.below if ratio.log_value > 0 else ratio.above
+        seen = math.copysign(max(abs(ratio.log_value) - side.unknown - side.scattered, 0.0), ratio.log_value)
+        # What is unknown may turn out either way, so it counts as an error too.
+        variances = ratio.errors.variances + side.variance + (side.unknown + side.scattered) ** 2 / 4
+        changes = seen - ratio.errors.centres
+
+        def density(distances: Floats, variances: Floats) -> Floats:
+            return np.asarray(np.exp(-np.minimum(distances**2 / variances / 2, 600)) / np.sqrt(variances))
+
+        weights, centres, spreads = np.r_[_OF_A_MOVE, _OF_A_MOVE * [1, -1, 1]].T[:, :, None]
+        centres, spreads = centres * self.effect, (spreads * self.effect) ** 2
+        likely = weights / 2 * ratio.errors.expected * density(changes - centres, variances + spreads)
+        deviations = (changes * spreads + centres * variances) / np.sqrt(
+            spreads * variances * (spreads + variances)
+        )
+        idle = IDLE_SHARE / (1 - IDLE_SHARE) * ratio.errors.feared.dot(density(changes, variances))
+        total = likely.sum() + idle
+        return float((likely * ndtr(deviations)).sum() / total), float(
+            (likely * ndtr(-deviations)).sum() / total
+        )
 
     def _limits(self, estimate: Estimate, odds: float) -> Interval:
         # Limits allow for what is feared by its share of the weight. Only a call must rule out the whole of it.

@@ -19,35 +19,32 @@ from beamloop.model.records import Table
 from beamloop.model.results import Interval
 from beamloop.verdicts.counts.dropouts import PER_FRAME, Dropouts, times_factor
 from beamloop.verdicts.counts.empty_end import EmptyEnd
-from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, agreement_of, dispersion_of
+from beamloop.verdicts.counts.outcomes import agreement_of, dispersion_of
 from beamloop.verdicts.counts.rates import hit_counts, yield_from
 from beamloop.verdicts.counts.stoppage import Stoppage
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
-from beamloop.verdicts.estimate import ANY_VARIANCE, Standard
+from beamloop.verdicts.estimate import Standard
+from beamloop.verdicts.jet.beliefs import Memory, priors
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
-from beamloop.verdicts.jet.moves import Memory, priors, remember
-from beamloop.verdicts.jet.reversals import (
-    JUMP_DEVIATIONS,
-    SETTLED_S,
-    Jump,
-    Unreturned,
-    find_jumps,
-    followed_up,
-)
-from beamloop.verdicts.jet.steps import PRIOR_STEPS, PRIOR_WATCHED_S
-from beamloop.verdicts.jet.upset import SETTLING_S, UNSETTLED_S, shapes, wait_for
-from beamloop.verdicts.jet.wander import CRYSTALS, JET
-from beamloop.verdicts.mixture import Errors, Floats
+from beamloop.verdicts.jet.reversals import Jump, find_jumps, followed_up
+from beamloop.verdicts.jet.steps import SHORTEST_PART_S
+from beamloop.verdicts.jet.upset import BRIEF_S, NO_UPSET, UpsetBound, decays
+from beamloop.verdicts.lessons import Lessons
+from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
 from beamloop.verdicts.risk import GAP_RISK
+from beamloop.verdicts.shams import with_shams
 from beamloop.verdicts.shift.knob_memory import PROMPT_S
 
+QUICK_S = 5.0  # The quick statement gives no direction later in a stay.
 FIT_SLICES = (
     1200  # Only this many slices at each end of a long epoch are fitted, which bounds the cost of an update.
 )
 # A step stands once it is this old. Until then it may turn out to be a burst, or to lie a little later.
 CONFIRM_S = 1.5
 MEASURE_S = 10.0  # A step's factor is worked out again until the step is this old.
+# A step this soon after any move may be the end of a burst, so the model takes it for that of an upset too.
+BURST_S = 3.0
 KEPT_STEPS = 32  # Of one epoch: the first, and the newest.
 KEPT_SIZES = 16  # Of the shift's steps.
 
@@ -65,29 +62,6 @@ class Step(NamedTuple):
     factor: Interval | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Lessons:
-    """What the shift has taught, up to the end of one epoch."""
-
-    jet: Memory = field(default_factory=lambda: Memory(JET.first_belief))
-    index_rate: Floats = field(default_factory=lambda: CRYSTALS.first_belief)
-    resolution: Floats = field(default_factory=lambda: CRYSTALS.first_belief)
-    repeat: float = 0.5  # The chance that a frame shows the same crystal, or the same gap, as the one before.
-    profile: Profile = field(default_factory=Profile)
-    steps: int = 0
-    watched_s: float = 0.0  # The time in which those steps were seen.
-    log_values: dict[str, float] = field(default_factory=dict)  # Of each metric, at the end of the epoch.
-    # Of the newest steps, on the log scale. 0 if one is unsure, or may be the end of an upset.
-    step_sizes: tuple[float, ...] = ()
-    agreement: float = 0.0  # The chance that two hits close together show the same crystal.
-    unreturned: Unreturned | None = None
-
-    def __post_init__(self) -> None:
-        for name in "index_rate", "resolution":  # Checkpoints of earlier releases lack the roughest wander.
-            if lacking := len(CRYSTALS.first_belief) - len(belief := getattr(self, name)):
-                object.__setattr__(self, name, np.pad(belief, (0, lacking)))
-
-
 @dataclass(frozen=True, slots=True, eq=False)
 class Evidence:
     """One epoch's levels on average, just after the move that began it, and just before the next."""
@@ -98,12 +72,15 @@ class Evidence:
     end: Levels = field(default_factory=Levels)
     steps: tuple[Step, ...] = ()
     jumps: tuple[Jump, ...] = ()  # That the move made.
-    wait_s: float = UNSETTLED_S  # How long the stay must last to say anything of its level.
+    wait_s: float = BRIEF_S  # How long the stay must last to say anything of its level.
     # What `mean.seconds` does not count: slices that were lost whole, and the middle of a very long stay.
     left_out_s: float = 0.0
     hidden_s: float = 0.0  # For this long an upset hid the level that `start` gives.
     stoppage: Stoppage = field(default_factory=Stoppage)
     empty_end: EmptyEnd = field(default_factory=EmptyEnd)
+    wait_risk: float = 0.0  # That an upset outlasts a measured wait.
+    # For the first `QUICK_S` of a move that may upset the jet: its `start` if it had made no upset.
+    quick: Levels | None = None
 
     @property
     def seconds(self) -> float:
@@ -114,16 +91,11 @@ class Evidence:
     def has_settled(self) -> bool:
         return self.seconds >= self.wait_s
 
-    @property
-    def has_two_levels(self) -> bool:
-        """Whether the yield differs by more than its error between the start of a wait and its end."""
-        level = self.start.estimates.get("yield") if self.wait_s > UNSETTLED_S else None
-        return level is not None and max(level.below.unknown, level.above.unknown) ** 2 > level.variance
-
     def with_dropouts(self, whole: Dropouts, end: Dropouts) -> "Evidence":
         """A clog takes time to form, so the move that began the stay answers for the drop-outs of all of it."""
         mean, start = (replace(levels, dropouts=whole) for levels in (self.mean, self.start))
-        return replace(self, mean=mean, start=start, end=replace(self.end, dropouts=end))
+        quick = self.quick and replace(self.quick, dropouts=whole)
+        return replace(self, mean=mean, start=start, quick=quick, end=replace(self.end, dropouts=end))
 
     def interval(self, metric: str) -> Interval | None:
         """The epoch's figure for a metric. Recurring drop-outs count as frames without a crystal."""
@@ -160,23 +132,23 @@ def weigh(
     slice_s: float,
     *,
     steady: bool = True,
-    upset_s: float = 0.0,
+    bound: UpsetBound = NO_UPSET,
 ) -> Evidence:
-    """The evidence of one epoch, whose move may have upset the jet for `upset_s`.
+    """The evidence of one epoch, whose move may have upset the jet within this `bound`.
 
     `earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far.
     """
     if not tallies["frames"].any():
-        return Evidence(earlier, wait_s=wait_for(upset_s))
+        return Evidence(earlier, wait_s=bound.wait_s)
     hits, repeat = hit_counts(tallies, earlier.repeat)
     with_data = np.flatnonzero(hits.trials)
     first, end, size = int(with_data[0]), int(with_data[-1]) + 1, len(tallies)
     agreement = agreement_of(tallies, earlier.agreement)
     dispersion = max(hits.dispersion, dispersion_of(tallies, agreement))
     ages_s = (np.arange(size) - first + 0.5) * slice_s
-    whole = Stretch(tallies, sent, hits, shapes(ages_s), slice_s, dispersion)
+    whole = Stretch(tallies, sent, hits, decays(ages_s), slice_s, dispersion)
     profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
-    before = priors(earlier.jet, earlier.index_rate, earlier.resolution)
+    before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=bound.seconds > 0)
     places = {step.place for step in steps if step.place < size}
 
     def learn(low: int, high: int) -> Noise:
@@ -192,14 +164,20 @@ def weigh(
     oldest = learn(first, first + FIT_SLICES) if end - first > FIT_SLICES else newest
     bounds = [0, *sorted(places), size]
     found = _measure_steps(whole, bounds, {step.place: step for step in steps}, newest, profile)
-    start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
-    last = whole.between(bounds[-2], size).at_end(newest)
-    step_s = (bounds[1] - first) * slice_s if places else math.inf
-    stay, cuts, wait_s = (
-        whole.between(first, end),
-        [place - first for place in bounds[1:-1]],
-        wait_for(upset_s),
-    )
+    stay, cuts = whole.between(first, end), [place - first for place in bounds[1:-1]]
+    # Without an upset, the level at the move rests on the slices up to the first step.
+    start = quick = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
+    early_s = max(bound.reach_s + SHORTEST_PART_S, BURST_S)
+    if (within := [cut for cut in cuts if cut * slice_s <= early_s]) or bound.seconds:
+        last_s = max(within, default=0) * slice_s
+        steps_are_rare = earlier.chance_of_step(bound.reach_s, only_sure=True) < GAP_RISK
+        fitted = bound._replace(
+            jet_may_step=not (bound.is_known and steps_are_rare and last_s <= bound.reach_s + SHORTEST_PART_S)
+        )
+        if last_s > bound.reach_s:
+            fitted = fitted._replace(seconds=last_s, is_known=True)
+        part = stay.between(0, [*cuts, len(stay)][len(within)])
+        start = part.at_start(oldest, fitted, within, may_grow=len(part) == len(stay))
     jumps_from = partial(
         find_jumps,
         stay,
@@ -209,22 +187,17 @@ def weigh(
             "index_rate": earlier.index_rate,
             "resolution": earlier.resolution,
         },
-        start=start,
+        start=quick,
         learn=lambda part: part.learn(before, profile, [])[0],
     )
     jumps, unreturned = followed_up(earlier.log_values, earlier.unreturned, size * slice_s, jumps_from)
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
-    if sizes and jumps and step_s < max(PROMPT_S, wait_s):
+    if sizes and jumps and cuts[0] * slice_s < max(PROMPT_S, bound.wait_s):
         sizes[0] = 0.0
-    start, hidden_s = replace(start, ends_at_step=bool(found)), 0.0
-    # An upset wears off whether or not its frames arrive.
-    lost_s = np.count_nonzero(stay.tallies["blocked"] == 1) * slice_s
-    if UNSETTLED_S < wait_s <= mean.seconds + lost_s:
-        start, hidden_s = _once_settled(start, stay, cuts, oldest, earlier, upset_s)
-    elif step_s < SETTLING_S:
-        start = _reaching_to(start, _log_values(whole.between(*bounds[1:3]).at_start(oldest, may_grow=False)))
+    upset_end = min(first + round(start.upset_s / slice_s), end - 1)
+    last = whole.between(max(bounds[-2], upset_end), size).at_end(newest)
     lessons = Lessons(
-        remember(earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest]),
+        Memory(newest.jet.beliefs.wander, mean.seconds),
         newest.index_rate.beliefs.wander,
         newest.resolution.beliefs.wander,
         repeat,
@@ -235,77 +208,32 @@ def weigh(
         (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
         agreement,
         unreturned,
+        earlier.shams,
     )
+    steady_from = max(upset_end, end - FIT_SLICES)
+    parts = [place - steady_from for place in bounds[1:-1] if place > steady_from]
+    lessons = with_shams(lessons, tallies[steady_from:end], parts, slice_s)
     if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
         # The last step may be a burst that was about to end, so the next call must also hold without it.
         last = _reaching_to(last, _log_values(whole.between(*bounds[-3:-1]).at_end(newest)))
-    if wait_s > UNSETTLED_S and mean.seconds + lost_s < wait_s:
+    # An upset wears off whether or not its frames arrive.
+    lost_s = np.count_nonzero(stay.tallies["blocked"] == 1) * slice_s
+    if mean.seconds + lost_s < bound.wait_s:
         # The stay may end while it is still upset, so the next call must also hold against the level before it.
         last = _reaching_to(last, earlier.log_values)
-    kept = (*found[:1], *found[1:][1 - KEPT_STEPS :])
-    return Evidence(lessons, mean, start, last, kept, jumps, wait_s, lost_s, hidden_s)
-
-
-def _once_settled(
-    start: Levels, stay: Stretch, steps: Sequence[int], noise: Noise, earlier: Lessons, upset_s: float
-) -> tuple[Levels, float]:
-    """The level that the move leaves, and for how long an upset hid it.
-
-    Between the `start` and the level after the wait, either an upset has ended or the jet has changed by itself. So
-    the limits reach from the later level towards the earlier, as far as the jet can go by itself in that time.
-    """
-    watched = min(len(stay), math.ceil(max(PROMPT_S, wait_for(upset_s) + SETTLED_S) / stay.slice_s))
-    first = max(math.ceil(upset_s / stay.slice_s), 3 * watched // 4, *(it for it in steps if it < watched))
-    end = min((it for it in steps if it > first), default=len(stay))
-    settled, estimates = stay.between(first, end).at_start(noise, may_grow=False), {}
-    if all(it * stay.slice_s <= wait_for(upset_s) for it in steps if it < watched) and (
-        level := _past_an_upset(start, settled, _own_reach(earlier, first * stay.slice_s))
-    ):
-        hidden_s = max((it * stay.slice_s for it in steps if it < watched), default=upset_s)
-        return replace(level, ends_at_step=end < len(stay)), hidden_s
-    for metric, early in start.estimates.items():
-        # The later level's own error counts as far as the two differ.
-        late = settled.estimates.get(metric)
-        variance = min(late.variance, (late.log_value - early.log_value) ** 2) if late else ANY_VARIANCE
-        estimates[metric] = early.widened(variance=variance)
-    return _reaching_to(replace(start, estimates=estimates), _log_values(settled)), 0.0
-
-
-def _past_an_upset(early: Levels, late: Levels, reach: Mapping[str, float]) -> Levels | None:
-    """`late`, with limits that go each metric's `reach` towards `early`. None if those explain the difference."""
-    nearest, differs = {}, False
-    for metric, old in early.estimates.items():
-        if (new := late.estimates.get(metric)) is None:
-            return None
-        change = old.log_value - new.log_value
-        nearest[metric] = new.log_value + math.copysign(min(abs(change), reach[metric]), change)
-        differs |= abs(change) > math.hypot(
-            reach[metric], JUMP_DEVIATIONS * math.sqrt(old.variance + new.variance)
-        )
-    return _reaching_to(late, nearest) if differs else None
-
-
-def _own_reach(lessons: Lessons, seconds: float) -> dict[str, float]:
-    """For each metric, the log of a factor that it exceeds by itself in this time with a chance of `GAP_RISK`."""
-    sizes = lessons.step_sizes
-    steps = lessons.steps * np.count_nonzero(sizes) / max(len(sizes), 1)  # Without those that ended upsets.
-    chance = -math.expm1(-seconds * (steps + PRIOR_STEPS) / (lessons.watched_s + PRIOR_WATCHED_S))
-    hits, indexing, resolution = (
-        Errors.around_zero(belief, model.walk * seconds).bound(GAP_RISK)
-        for model, belief in [
-            (JET, lessons.jet.belief),
-            (CRYSTALS, lessons.index_rate),
-            (CRYSTALS, lessons.resolution),
-        ]
+    return Evidence(
+        lessons,
+        mean,
+        replace(start, ends_at_step=bool(found)),
+        last,
+        (*found[:1], *found[1:][1 - KEPT_STEPS :]),
+        jumps,
+        bound.wait_s,
+        lost_s,
+        start.upset_s,
+        wait_risk=bound.risk,
+        quick=quick if bound.seconds and size * slice_s <= QUICK_S else None,
     )
-    if chance > GAP_RISK:
-        hits = indexing = math.inf
-    return {
-        "hit_rate": hits,
-        "index_rate": indexing,
-        "yield": math.hypot(hits, indexing),
-        "resolution": resolution * RESOLUTION_WANDER,
-    }
 
 
 def _log_values(levels: Levels) -> dict[str, float]:
@@ -324,7 +252,7 @@ def _reaching_to(levels: Levels, log_values: Mapping[str, float]) -> Levels:
 def _measure_steps(
     whole: Stretch, bounds: list[int], known: dict[int, Step], noise: Noise, profile: Profile
 ) -> list[Step]:
-    steps, calm = [], noise.without_fear()
+    steps = []
     for first, place, end in zip(bounds, bounds[1:-1], bounds[2:], strict=False):
         step, age_s = known.get(place), (len(whole) - place) * whole.slice_s
         if step is None and age_s < CONFIRM_S:
@@ -332,7 +260,7 @@ def _measure_steps(
         if step is None or age_s < MEASURE_S:
             step = step or Step(place)
             before, after = whole.between(first, place), whole.between(place, end)
-            ratios = ratios_between(after.at_start(calm, may_grow=False), before.at_end(calm), profile)
+            ratios = ratios_between(after.at_start(noise), before.at_end(noise), profile)
             metrics: tuple[Literal["yield", "hit_rate"], ...] = "yield", "hit_rate"
             for metric in (each for each in metrics if each in ratios):
                 call, factor = _OF_A_STEP.call(ratios[metric], 0.0, "undecided")

@@ -1,14 +1,14 @@
 """Says how long a call has held, or else what a comparison knows so far and whether waiting can help."""
 
 import math
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from beamloop.model.results import Call, Interval
 from beamloop.verdicts.counts import dropouts
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY, headline
-from beamloop.verdicts.jet.upset import UNSETTLED_S
+from beamloop.verdicts.jet.upset import BRIEF_S
 
 EARLY_S = 5.0  # Until then a move may have upset the jet or made it rough, and waiting always helps.
 WORTH_WAITING = 0.3  # The share of a ratio's variance that more data must be able to remove.
@@ -53,13 +53,20 @@ class Question(NamedTuple):
         return (self.went_back_s or self.later.seconds) - self.later.hidden_s
 
 
-def explain(question: Question) -> tuple[str, str]:
-    """The headline, and a few sentences to go under it."""
-    short, detail = _on_the_rates(question)
+class Words(NamedTuple):
+    headline: str
+    detail: str  # A few sentences to go under it.
+    settled_by: Literal["waiting", "trial", "see_detail"] | None = (
+        None  # What would settle an undecided yield.
+    )
+
+
+def explain(question: Question) -> Words:
+    short, detail, settled_by = _on_the_rates(question)
     later, earlier = question.later.start.dropouts, question.earlier.end.dropouts
     shares = {"later": later.share, "earlier": earlier.share}
     on_dropouts = dropouts.sentence(shares, counted=dropouts.surely_differ(later, earlier))
-    return short, " ".join(filter(None, [_on_holding(question), on_dropouts, detail]))
+    return Words(short, " ".join(filter(None, [_on_holding(question), on_dropouts, detail])), settled_by)
 
 
 def _on_holding(question: Question) -> str:
@@ -68,24 +75,23 @@ def _on_holding(question: Question) -> str:
     return f"The change has held for {question.held_s:.0f} s." if question.called else ""
 
 
-def _on_the_rates(question: Question) -> tuple[str, str]:
+def _on_the_rates(question: Question) -> Words:
     calls, limits = question.calls, question.limits.get("yield")
     short = headline(calls["hit_rate"], calls["yield"], calls["resolution"])
     if limits is None:
-        return short, _nothing_to_compare(question)
+        is_coming = bool(
+            question.earlier.end.estimates and (question.is_open or question.later.start.estimates)
+        )
+        return Words(short, _nothing_to_compare(question), "waiting" if is_coming else "see_detail")
     if limits.value == limits.low == 0 and math.isinf(limits.high):
-        return (
-            "No yield at either setting" if short == TOO_EARLY else short,
-            "Nothing was indexed at either setting.",
-        )
+        short = "No yield at either setting" if short == TOO_EARLY else short
+        return Words(short, "Nothing was indexed at either setting.", "see_detail")
     if calls["yield"] != "undecided":
-        return short, _zero_on_one_side(limits)
-    known, helps = _known(limits), _waiting_helps(question)
-    if question.is_open and not question.later.has_settled and question.later.wait_s > UNSETTLED_S:
-        return (
-            short,
-            f"This move may upset the jet, so no verdict comes in its first {question.later.wait_s:.1f} s.",
-        )
+        return Words(short, _zero_on_one_side(limits))
+    known, helps, wait_s = _known(limits), _waiting_helps(question), question.later.wait_s
+    if question.is_open and not question.later.has_settled and wait_s > BRIEF_S:
+        detail = f"This move may upset the jet, so no verdict comes in its first {wait_s:.1f} s."
+        return Words(short, detail, "waiting")
     if short == TOO_EARLY and not helps:
         short = CANNOT_TELL
     if helps:
@@ -94,7 +100,8 @@ def _on_the_rates(question: Question) -> tuple[str, str]:
         advice = f"Waiting may help if the jet holds steady. For now, {_cause(question)}"
     else:
         advice = f"Waiting will not help: {_cause(question)}"
-    return short, f"{known}. {advice}" if known else advice
+    detail = f"{known}. {advice}" if known else advice
+    return Words(short, detail, "waiting" if helps else "trial" if TRY_ADVICE in advice else "see_detail")
 
 
 def _nothing_to_compare(question: Question) -> str:
@@ -165,7 +172,7 @@ def _cause(question: Question) -> str:
     ratio, earlier, later = question.ratios["yield"], question.earlier.end, question.later.start
     before, after = (each.estimates["yield"].variance for each in (earlier, later))
     for which, stay in ("later", question.later), ("earlier", question.earlier):
-        if not stay.has_settled and (which == "later" or stay.wait_s > UNSETTLED_S):
+        if not stay.has_settled and (which == "later" or stay.wait_s > BRIEF_S):
             return (
                 f"the {which} setting was left after {stay.seconds:.1f} s, while its move may still have upset the "
                 f"jet. Stay for at least {stay.wait_s:.1f} s."
@@ -189,7 +196,8 @@ def _cause(question: Question) -> str:
             f"time. A quicker move would show more, and {TRY_ADVICE}"
         )
     is_cut_short = later.ends_at_step and later.seconds < SHORT_STAY_S and after > before
-    if is_cut_short or question.later.has_two_levels:
+    stay = question.later
+    if is_cut_short or (later.ends_at_step and stay.wait_s and after > 2 * before):
         return (
             f"the yield changed soon after the move, which may be the move's doing or the jet's. {TRY_ADVICE}"
         )

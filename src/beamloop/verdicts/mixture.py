@@ -76,7 +76,7 @@ class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def variance(self) -> float:
-        return float(self.expected.dot(self.variances + self.centres**2)) - self.mean**2
+        return float(self.expected.dot(self.variances + (self.centres - self.mean) ** 2))
 
 
 @kernel(nogil=False)

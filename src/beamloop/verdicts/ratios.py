@@ -8,15 +8,15 @@ from beamloop.verdicts.counts.screened import allowing_for_screening
 from beamloop.verdicts.counts.strata import Bias, Profile, bias_between
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.jet.levels import Levels
-from beamloop.verdicts.risk import SHARES, YIELD_SHARE_AFTER_A_FACTOR
+from beamloop.verdicts.risk import ODDS, YIELD_ODDS_AFTER_A_FACTOR
 
 STANDARDS = {
-    "hit_rate": Standard(odds=1 / SHARES["hit_rate"], effect=0.7, is_aimed=True),
-    "index_rate": Standard(odds=1 / SHARES["index_rate"], effect=0.7),
-    "yield": Standard(odds=1 / SHARES["yield"], effect=0.7),
-    "resolution": Standard(odds=1 / SHARES["resolution"], effect=0.15, higher_is_better=False),
+    "hit_rate": Standard(ODDS["hit_rate"], effect=0.7, is_aimed=True),
+    "index_rate": Standard(ODDS["index_rate"], effect=0.7, is_aimed=True),
+    "yield": Standard(ODDS["yield"], effect=0.7, is_aimed=True),
+    "resolution": Standard(ODDS["resolution"], effect=0.15, higher_is_better=False),
 }
-YIELD_AFTER_A_FACTOR = Standard(odds=1 / YIELD_SHARE_AFTER_A_FACTOR, effect=0.7, is_aimed=True)
+YIELD_AFTER_A_FACTOR = Standard(YIELD_ODDS_AFTER_A_FACTOR, effect=0.7, is_aimed=True)
 
 # Swapping a share of the crystals for any others moves their median by about this many spreads, times that share.
 MEDIAN_SHIFT = 1.25

@@ -1,34 +1,38 @@
-"""Where each 5% goes. A move gets a verdict and a quick statement, and each may be wrong for `ALLOWED` of all moves."""
+"""Where the 5% goes. A move gets a verdict and a quick statement, and each may be wrong for `ALLOWED` of all moves.
+
+journal/one-model-for-verdicts.md has the measurements behind these numbers.
+"""
 
 ALLOWED = 0.05
 
-# The verdict. See journal/ordinary-changes.md.
-#
-# A metric is called at odds of 1 / its share. On a jet that is like one of the filters', that bounds the chance of a
-# false call, however often anyone looks. The hit rate comes first, and yield mostly errs together with it.
-SHARES = {"hit_rate": 0.04, "index_rate": 0.00125, "yield": 0.00125, "resolution": 0.005}
-TESTED_TWICE = ("index_rate",)  # On the hutch's sample and on the centre's, whose errors differ.
+# A metric is called once the slices are this many times likelier with a change than without. On a jet that is like one
+# of the filters', the chance of a false call is then under 1 / odds, however often anyone looks. It is in fact three to
+# five times smaller, since only a change near the edge of what can be seen can be faked. The odds are set by that
+# measured chance. The hit rate comes first, and yield mostly errs together with it.
+ODDS = {"hit_rate": 9.0, "index_rate": 120.0, "yield": 90.0, "resolution": 60.0}
 # Once one of its two factors has been called, the move has an effect or the verdict is false already.
-YIELD_SHARE_AFTER_A_FACTOR = SHARES["hit_rate"] + SHARES["yield"]
+YIELD_ODDS_AFTER_A_FACTOR = 5.0
 # All tags together, until the verdict on all frames or a changed contrast shows that the move had an effect.
 TAGS_SHARE = 0.00125
-#
-# One risk lies outside that sum, since no odds bound it: what the jet did unwatched, during a long move or a wait. That
-# is drawn once, so a plain bound on it is valid. The jet may also have dropped out for longer than ever, which
-# `counts.stoppage` puts down to the move. `benchmarks.verdicts` measures that all together stay within `ALLOWED`.
+# A step of the jet during a move fakes a large change at once, so it gets no such discount, and is feared this much
+# more than it is expected.
+STEP_FEAR = 3.0
+# What the jet did unwatched during a long move is drawn once, so a plain bound on it is valid too.
 GAP_RISK = 0.015
 
-# The quick statement (`so_far`). See journal/quick-statement.md.
-#
-# A metric has left its band when it lies this many deviations from what the jet would have given. On a jet whose
-# wander is normal, and over all looks, the three together do that by chance for `SO_FAR_AT_THE_FLOOR` of the moves.
-# Yield has most of that share, since the hit rate mostly errs together with it.
-SO_FAR_DEVIATIONS = {"hit_rate": 3.1, "index_rate": 3.6, "yield": 2.9}
-SO_FAR_AT_THE_FLOOR = 0.035
-# On any other jet the band widens until only these shares of the sham moves leave it, by each of these seconds after
-# the move. Each span includes those before it, so the sum is an upper bound. It takes the place of the share above.
-SHAM_SHARES = {0.8: 0.015, 2.2: 0.015, 5.0: 0.015}
-# A jet may step in ways that it has not shown yet. Whatever the rate of its steps, the chance that none came in a time
-# T and one comes in a further time t is at most t / (e T). So a change that a step could explain is stated only while
-# t is at most this share of T. That spends 4.6% at worst, while the shams have seen no step and so spend little.
-UNSEEN_STEP_SHARE = 1 / 8
+# On a jet that is like none of the filters', the errors widen until only this share of the sham moves lie further out
+# than these deviations. On any other jet about as many do without widening.
+SHAM_SHARE = 0.025
+SHAM_DEVIATIONS = {"hit_rate": 3.1, "index_rate": 3.8, "yield": 3.3}
+
+# A measured wait may use this much of the 5%. One that rests on fewer moves is not believed.
+MOST_WAIT_RISK = 0.025
+
+
+def early_strictness(age_s: float) -> float:
+    """The factor on the odds in a stay of this age.
+
+    Each doubling of a stay's age is a new chance of a false call. Large changes hardly notice higher odds in the first
+    seconds, and small ones are not seen by then. So most of the 5% is kept for the later looks.
+    """
+    return 1 + 6 / (1 + (age_s / 2) ** 2)

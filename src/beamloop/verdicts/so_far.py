@@ -1,7 +1,7 @@
 """The quick statement on a move: whether each rate is higher or lower than the jet would have given, and for how long.
 
-A direction is stated once the mean since the move has left the `band`. It then stands until the rate has surely gone
-back, or no longer leans that way. It says nothing of whether the change lasts, so it does not wait for an upset to end.
+A direction is stated once the verdict's model would call it, if the move could make no upset. It then stands until the
+rate has surely gone back, or no longer leans that way. It says nothing of whether the change lasts.
 """
 
 import math
@@ -13,40 +13,21 @@ import numpy as np
 from beamloop.model.records import Table
 from beamloop.model.results import SoFar, Statement
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.band import (
-    FACTORS,
-    SEEN,
-    Sums,
-    contrast,
-    deviations,
-    forecast_variances,
-    in_slices,
-    motion_of,
-)
+from beamloop.verdicts.comparison import Pair, quick_signs
 from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.evidence import Evidence
-from beamloop.verdicts.jet.upset import UNSETTLED_S, wait_for
+from beamloop.verdicts.evidence import QUICK_S, Evidence
+from beamloop.verdicts.jet.upset import BRIEF_S
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import ratios_between
-from beamloop.verdicts.risk import SO_FAR_DEVIATIONS
-from beamloop.verdicts.shams import GAP_S, SPANS_S, Record, Shams
-from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S
+from beamloop.verdicts.shams import GAP_S, widening
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET
+from beamloop.verdicts.stretch_means import FACTORS, SEEN, Sums, contrast, in_slices, motion_of
 
-STATED_BY_S = float(SPANS_S[-1])  # No direction is stated later in a stay.
 FOLLOWED_S = 60.0  # What the jet does later than this is news of its own.
-ANY_STEP = math.log(2)  # Any jet may make a step of this size, before the shams have shown whether it does.
-# In a young shift, slow wander that starts afresh at a move looks like drift. So the move counts as longer: by this
-# over the steady seconds so far.
-FRESH_START_S2 = 20.0
-# A jet with a larger deviation runs empty now and then, and on the log scale no band holds that.
-ROUGHEST_FOR_A_FALL = 0.5
-FEWEST_DUE = (
-    7.0  # Crystals, in the sample that has been indexed. All fail by chance once in a thousand times.
-)
 # A shorter stay may have ended during the upset that its own move made. So may one that is shorter than this many
 # times the age of the next, or than its verdict had to wait.
 UPSET_S, UPSET_AGES = 7.0, 3.0
-DECLARED_UPSET_S = wait_for(PRESUMED_UPSET_S)  # In place of `UPSET_S`. A declaration may be somewhat short.
+DECLARED_UPSET_S = PRESUMED_UPSET.wait_s  # In place of `UPSET_S`. A declaration may be somewhat short.
 YOUNG_S, YOUNG_UPSET_AGES = 60.0, 5.0  # In a younger shift no knob has shown how long its upsets are.
 # For a change to have gone back, the newest frames must differ from those before by this much and these deviations.
 LEAST_RETURN, RETURN_DEVIATIONS = 0.1, 3.0
@@ -83,48 +64,40 @@ class Stay(NamedTuple):
         return len(self.tallies) * self.slice_s
 
 
-def state(
-    stay: Stay, befores: Iterable[Before], shams: Record, last: SoFar, metrics: Collection[str]
-) -> SoFar:
+def state(stay: Stay, befores: Iterable[Before], last: SoFar, metrics: Collection[str]) -> SoFar:
     """The statements on these `metrics`, given the `last` ones. `befores` go back in time, and are read as needed."""
     befores = iter(befores)
     earlier = [next(befores)]
     statements = {metric: last[metric] if metric in metrics else Statement() for metric in FACTORS}
-    is_early = stay.age_s <= STATED_BY_S and earlier[0].evidence.seconds >= UNSETTLED_S
+    is_early = stay.age_s <= QUICK_S and earlier[0].evidence.seconds >= BRIEF_S
     open_ = [it for it in metrics if statements[it].call == "undecided" and is_early]
     standing = [it for it in metrics if statements[it].call in _SIGNS and stay.age_s <= FOLLOWED_S]
-    if not (stay.evidence.mean.estimates and (open_ or standing)):
-        return SoFar(*statements.values())
-    ratios = _ratios(stay, earlier[0])
-    if open_ and (signs := _outside(stay, earlier[0], ratios, shams, open_, is_newest=True)):
+    if open_ and (signs := _signs(stay, earlier[0], open_)):
         # The end of an earlier move's upset is not this move's doing. So the rate must also have left the levels that
         # it had before any such move.
-        reach_s = stay.age_s * (YOUNG_UPSET_AGES if shams.seconds < YOUNG_S else UPSET_AGES)
+        is_young = earlier[0].evidence.lessons.watched_s < YOUNG_S
+        reach_s = stay.age_s * (YOUNG_UPSET_AGES if is_young else UPSET_AGES)
         # A yield whose outcomes come late is spared that, if its hit rate passed it while the stay was younger.
         led = {"yield": signs.pop("yield")} if signs.get("yield", 0) == _SIGNS.get(last.hit_rate.call) else {}
         while (
             signs and _may_be_upset(earlier[-1], earlier[0].gap_s, reach_s) and (older := next(befores, None))
         ):
             earlier.append(older)
-            signs = dict(signs.items() & _outside(stay, older, _ratios(stay, older), shams, signs).items())
+            signs = dict(signs.items() & _signs(stay, older, signs).items())
         for metric, sign in (signs | led).items():
-            if _began_at_the_move(stay, metric, ratios[metric].log_value):
-                statements[metric] = Statement(
-                    "higher" if sign > 0 else "lower", round(stay.evidence.seconds, 2)
-                )
-    if standing := [it for it in standing if it in ratios]:
-        statements |= _followed(stay, earlier[0], ratios, shams, {it: statements[it] for it in standing})
+            statements[metric] = Statement("higher" if sign > 0 else "lower", round(stay.evidence.seconds, 2))
+    if standing:
+        ratios = _ratios(stay, earlier[0])
+        statements |= _followed(
+            stay, earlier[0], ratios, {it: statements[it] for it in standing if it in ratios}
+        )
     return SoFar(*statements.values())
 
 
 def compile_so_far(stay: Stay) -> None:
-    """Run the kernels of this module and of `shams` on any stay that has frames."""
+    """Run the kernels of this module on any stay that has frames."""
     before = Before(evidence := stay.evidence, GAP_S)
-    shams = Record.of(
-        [Shams.of(Sums.of(stay.tallies, evidence.lessons), 0, motion_of(evidence), stay.slice_s)]
-    )
-    _followed(stay, before, _ratios(stay, before), shams, {"hit_rate": Statement("higher")})
-    _began_at_the_move(stay, "hit_rate", 1.0)
+    _followed(stay, before, _ratios(stay, before), {"hit_rate": Statement("higher")})
     _turning_point(*Sums.of(stay.tallies, evidence.lessons), np.array([0]), 1.0, 1.0)
 
 
@@ -132,10 +105,8 @@ def _ratios(stay: Stay, before: Before) -> dict[str, Estimate]:
     return ratios_between(stay.evidence.mean, before.evidence.end, stay.evidence.lessons.profile)
 
 
-def _began_at_the_move(stay: Stay, metric: str, change: float) -> bool:
-    """Whether the first half of the stay has half of this change. If not, the jet may have stepped by itself since."""
-    size, sums = len(stay.tallies), Sums.of(stay.tallies, stay.evidence.lessons)
-    return _contrast_of(*sums, np.array(FACTORS[metric]), (0, size), (0, size // 2))[0] / change > -0.5
+def _signs(stay: Stay, before: Before, metrics: Collection[str]) -> dict[str, float]:
+    return quick_signs(Pair(before.evidence, stay.evidence, before.gap_s), metrics)
 
 
 def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:
@@ -144,64 +115,22 @@ def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:
     return earlier.seconds + before.gap_s - move_s < max(least_s, reach_s, earlier.wait_s)
 
 
-def _outside(
-    stay: Stay,
-    before: Before,
-    ratios: dict[str, Estimate],
-    shams: Record,
-    metrics: Iterable[str],
-    *,
-    is_newest: bool = False,
-) -> dict[str, float]:
-    """The sign of each of these metrics that has left its band around the level at the end of the stay `before`."""
-    since_s, seen_s = before.gap_s + stay.age_s, stay.evidence.seconds
-    unseen_s = since_s - seen_s + FRESH_START_S2 / max(shams.seconds, 1.0)
-    variances = forecast_variances(motion_of(before.evidence), seen_s, unseen_s)
-    widening = shams.widening(since_s) if is_newest else 1.0
-    is_known, signs = shams.vouch_for(since_s) or not is_newest, {}
-    for metric in (it for it in metrics if it in ratios):
-        ratio, bar = ratios[metric], SO_FAR_DEVIATIONS[metric]
-        variance = variances[metric] + before.evidence.end.estimates[metric].errors.variance
-        # Without shams, allow for a step. A jet so rough that it may stop for a moment gets no statement at all.
-        is_sure = is_known or (abs(deviations(ratio, variance, ANY_STEP)) > bar and bar**2 * variance < 1)
-        is_sure &= ratio.log_value > 0 or variance < ROUGHEST_FOR_A_FALL**2
-        if metric == "yield":
-            is_sure &= _counted_deviations(stay, ratio.log_value) > bar
-        if is_sure and abs(deviations(ratio, variance)) > bar * widening:
-            signs[metric] = math.copysign(1.0, ratio.log_value)
-    return signs
-
-
-def _counted_deviations(stay: Stay, change: float) -> float:
-    """Of a change of the yield, by the plain count of crystals that were due. Zero for a fall in too small a sample.
-
-    With a handful of hits, the errors of the yield's two factors are so skewed that their sum understates its own.
-    """
-    mean, repeat = stay.evidence.mean, stay.evidence.lessons.repeat
-    old = math.exp(mean.estimates["yield"].log_value - change)
-    due = mean.frames * old / max(1 - old, 0.02) * (1 - repeat) / (1 + repeat)
-    answered, hits = (int(stay.tallies[it].sum()) for it in ("answered", "hits"))
-    if change < 0 and due * answered < FEWEST_DUE * hits:
-        return 0.0
-    return math.sqrt(2 * due * max(1 + math.exp(change) * (change - 1), 0.0))
-
-
 def _followed(
-    stay: Stay, before: Before, ratios: dict[str, Estimate], shams: Record, standing: dict[str, Statement]
+    stay: Stay, before: Before, ratios: dict[str, Estimate], standing: dict[str, Statement]
 ) -> dict[str, Statement]:
     """What has become of these directions."""
-    sums, motion = Sums.of(stay.tallies, stay.evidence.lessons), motion_of(before.evidence)
+    sums, motion = Sums.of(stay.tallies, stay.evidence.lessons), motion_of(before.evidence.lessons)
     newest, away = in_slices(_NEWEST_S, stay.slice_s), in_slices(_AWAY_S, stay.slice_s)
     of_newest, of_away = motion.variances(newest * stay.slice_s), motion.variances(away * stay.slice_s)
     of_pairs = of_newest[:, :, None] + of_away[:, None]
     of_half = motion._replace(walk=0 * motion.walk).variances(np.array([stay.age_s / 2]))
-    bar, found = RETURN_DEVIATIONS * shams.widening(GAP_S), {}
+    bar, found = RETURN_DEVIATIONS * widening(before.evidence.lessons, GAP_S), {}
     for metric, statement in standing.items():
         sign, factors, change = _SIGNS[statement.call], np.array(FACTORS[metric]), ratios[metric].log_value
         jet = of_pairs[factors].sum(axis=0), motion.walk[factors].sum() * stay.slice_s
         sureness, later, counting = _return(*sums, factors, change, sign, newest, away, *jet)
         leaning = LEANING_DEVIATIONS * math.sqrt(counting + of_half[factors].sum())
-        has_faded = stay.age_s > STATED_BY_S and later < leaning < math.inf
+        has_faded = stay.age_s > QUICK_S and later < leaning < math.inf
         if sureness > (FADED_DEVIATIONS if has_faded else bar):
             found[metric] = Statement(
                 "gone_back", round(_turning_point(*sums, factors, change, sign) * stay.slice_s, 2)

@@ -13,9 +13,10 @@ import numpy as np
 from beamloop.ledger.judging.hash_order import Integers, sample_key
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.evidence import KEPT_STEPS, Evidence, Lessons, Step, weigh
+from beamloop.verdicts.evidence import KEPT_STEPS, Evidence, Step, weigh
 from beamloop.verdicts.jet.reversals import WATCHED_SLICES
-from beamloop.verdicts.jet.upset import wait_for
+from beamloop.verdicts.jet.upset import NO_UPSET, UpsetBound
+from beamloop.verdicts.lessons import Lessons
 
 END_SLICES = WATCHED_SLICES
 MOST_SPREAD_SLICES = 24_000
@@ -97,11 +98,11 @@ def weigh_kept(
     slice_s: float,
     *,
     steady: bool,
-    upset_s: float = 0.0,
+    bound: UpsetBound = NO_UPSET,
 ) -> Evidence:
     """`weigh`, for tallies that may have been thinned out."""
     if not kept.dropped:
-        return weigh(tallies, sent, earlier, steps, slice_s, steady=steady, upset_s=upset_s)
+        return weigh(tallies, sent, earlier, steps, slice_s, steady=steady, bound=bound)
     indices = kept.indices(len(tallies) + kept.dropped)
     spread = weigh(
         *_part(tallies, sent, indices, kept.are_spread(indices)), earlier, (), slice_s, steady=False
@@ -115,15 +116,21 @@ def weigh_kept(
     joined += [step._replace(place=END_SLICES) for step in between[:1]]
     at_ends = (indices < END_SLICES) | (indices >= kept.tail_start)
     # An upset is shortened by the part of it that is left out.
-    joined_s = max(min(upset_s, END_SLICES * slice_s), upset_s - gap * slice_s)
-    ends = weigh(*_part(tallies, sent, indices, at_ends), earlier, joined, slice_s, upset_s=joined_s)
+    joined_s = max(min(bound.seconds, END_SLICES * slice_s), bound.seconds - gap * slice_s)
+    ends = weigh(
+        *_part(tallies, sent, indices, at_ends),
+        earlier,
+        joined,
+        slice_s,
+        bound=bound._replace(seconds=joined_s),
+    )
     found = sorted([*between, *(_moved(step, gap) for step in ends.steps if step.place != END_SLICES)])
     mean = dataclasses.replace(spread.mean, seconds=ends.mean.seconds) if spread.mean.estimates else ends.mean
     return dataclasses.replace(
         ends,
         mean=mean,
         steps=(*found[:1], *found[1:][1 - KEPT_STEPS :]),
-        wait_s=wait_for(upset_s),
+        wait_s=bound.wait_s,
         left_out_s=ends.left_out_s + gap * slice_s,
     )
 

@@ -172,7 +172,7 @@ class TagReview:
                 steps,
                 sample.epoch_entries.slice_s,
                 steady=steady,
-                upset_s=history.upset_s(number),
+                bound=history.upset_bound(number),
             )
             # An upset of one tag may not show in all frames.
             if any(jump.held_s and (jump.sudden or jump.chance < RARE_CHANCE) for jump in evidence.jumps):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
 from beamloop.ledger.judging.sample import Sample, SampledEntries, compile_kernels, pending_hits
-from beamloop.ledger.judging.so_far_review import SoFarReview, indexed_rate
+from beamloop.ledger.judging.so_far_review import indexed_rate, statements
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
@@ -29,7 +29,8 @@ from beamloop.verdicts.counts.empty_end import empty_end_of
 from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.stoppage import stoppage_of
 from beamloop.verdicts.counts.tally import with_screened
-from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
+from beamloop.verdicts.evidence import Evidence, Step, weigh
+from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.best import Search, finish
 from beamloop.verdicts.shift.comparability import Indexed
@@ -64,7 +65,6 @@ class _Checkpoint(msgspec.Struct, frozen=True):
     tallies: bytes = b""
     tags: bytes = b""
     moves: Moves = {}
-    shams: bytes = b""
 
 
 class _Weighed(NamedTuple):
@@ -103,7 +103,6 @@ class VerdictState:
         store, name = store or EpochStore(), "hutch" if own_indexer else "centre"
         self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory, store, name)
         self._tags = TagReview(self._history, self.samples, config, store.mapping(f"{name} tags", bytes))
-        self._so_far = SoFarReview(self._history, self.samples)
         self._outdated: set[int] = set()
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
@@ -189,7 +188,9 @@ class VerdictState:
         self.evidence(max(number, against))
         verdict = self._history.verdict(number, against)
         if self.is_steady(number) and against == self.reference_of(number):
-            verdict = replace(verdict, so_far=self._so_far.statements(number, verdict))
+            verdict = replace(
+                verdict, so_far=statements(self._history, self.samples.get(number), number, verdict)
+            )
         return with_whole_epochs(verdict, self._figures(number), self._figures(against))
 
     def _figures(self, number: int) -> Figures:
@@ -265,7 +266,6 @@ class VerdictState:
         if number in self.samples:
             self.catch_up(number)
             self.evidence(number)
-            self._so_far.retire(number)
             self._history.pack(number)
             self._tags.retire(number)
             del self.samples[number], self._weighed[number]
@@ -289,10 +289,8 @@ class VerdictState:
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.saved_tallies())
-        tags, shams = self._tags.checkpoint(number), self._so_far.checkpoint(number)
-        return msgspec.msgpack.encode(
-            replace(saved, tags=tags, moves=self.memory.of_epoch(number), shams=shams)
-        )
+        tags = self._tags.checkpoint(number)
+        return msgspec.msgpack.encode(replace(saved, tags=tags, moves=self.memory.of_epoch(number)))
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
@@ -300,7 +298,6 @@ class VerdictState:
         self._history.record(number, saved.evidence)
         self._history.standing[number] = saved.verdict
         self._tags.restore(number, saved.tags)
-        self._so_far.restore(number, saved.shams)
         self.memory.learn(saved.moves)
         if saved.tallies:
             self._restored[number] = saved
@@ -327,7 +324,11 @@ class VerdictState:
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent
                 evidence = weigh_kept(
-                    *tables, *past, sample.epoch_entries.slice_s, steady=steady, upset_s=history.upset_s(each)
+                    *tables,
+                    *past,
+                    sample.epoch_entries.slice_s,
+                    steady=steady,
+                    bound=history.upset_bound(each),
                 )
                 history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each))

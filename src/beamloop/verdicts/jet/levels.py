@@ -1,9 +1,8 @@
 """Turns a stretch of an epoch's slices into estimates: of its mean, or of the level at its start or its end.
 
-A move shows best in the seconds on either side of it. So the level at a move is an average whose weights fade with the
-distance from the move: quickly if the jet drifts and hits are plentiful, and hardly at all if it holds still. Slices
-that the move has plainly upset count less. Every estimate is a weighted ratio of counts: the filters only learn the
-noise, and what is left of an upset in that ratio.
+Every estimate begins as a weighted ratio of counts, which carries the limits for counting, for missing frames and for
+unanswered hits. At a move its weights fade with the distance: quickly if the jet drifts and hits are plentiful, and
+hardly at all if it holds still. `move_model` then says how far that ratio may lie from the level.
 """
 
 import math
@@ -23,10 +22,11 @@ from beamloop.verdicts.counts.rates import hit_rate, yield_from
 from beamloop.verdicts.counts.screened import Recovered
 from beamloop.verdicts.counts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.jet.moves import Beliefs
-from beamloop.verdicts.jet.steps import Counts, fit_share
-from beamloop.verdicts.jet.upset import SHAPE_OF, TOLERATED, Upsets
-from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series, WanderModel
+from beamloop.verdicts.jet.beliefs import Beliefs, Prior
+from beamloop.verdicts.jet.move_model import Grid, Level, level_at_move
+from beamloop.verdicts.jet.steps import Counts, Linearised, fit_share, log_series
+from beamloop.verdicts.jet.upset import NO_UPSET, SHAPE_OF, UpsetBound, Upsets
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series, WanderModel, mean_of
 from beamloop.verdicts.mixture import Errors, Floats
 
 # The level at a move rests on no more than this time, unless it takes longer to find this many hits.
@@ -37,26 +37,18 @@ USUAL_SPREAD = 0.1  # Of the crystals' resolutions. It only steers how fast thei
 class Learned(NamedTuple):
     """What the filters learned of one metric."""
 
+    metric: str
     model: WanderModel
+    prior: Prior
     beliefs: Beliefs
     upsets: Upsets
     scale: float = 1.0  # Of the metric, over the model's grid.
 
-    def errors(self, variances: Floats, shapes: Floats, weights: Floats) -> Errors:
-        """The errors of an average with these weights, where each point of the grid leaves one of these variances."""
-        held = ((shapes * weights).sum(axis=1) / weights.sum())[SHAPE_OF, None] * self.scale
-        variances = variances * self.scale**2 + self.upsets.variances * held**2
-        return Errors.of(
-            *(each.ravel() for each in (*self.beliefs[:2], self.upsets.heights * held, variances))
-        )
-
-    def calmness(self, shapes: Floats) -> Floats:
-        """For each slice, a factor that falls from 1 with the upset that is expected there."""
-        heights = np.bincount(SHAPE_OF, (self.beliefs.expected * self.upsets.heights).sum(axis=1))
-        return np.asarray(1 / (1 + ((heights[:, None] * shapes).sum(axis=0) / TOLERATED) ** 2))
-
-    def without_fear(self) -> "Learned":
-        return self._replace(beliefs=self.beliefs._replace(feared=self.beliefs.expected))
+    @classmethod
+    def of(
+        cls, metric: str, model: WanderModel, prior: Prior, upsets: Upsets, scale: float = 1.0
+    ) -> "Learned":
+        return cls(metric, model, prior, prior.beliefs.after(upsets), upsets, scale)
 
 
 class Noise(NamedTuple):
@@ -65,10 +57,7 @@ class Noise(NamedTuple):
     jet: Learned
     index_rate: Learned
     resolution: Learned
-
-    def without_fear(self) -> "Noise":
-        """For a moment at which nothing was moved."""
-        return Noise(*(each.without_fear() for each in self))
+    profile: Profile
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,6 +78,7 @@ class Levels:
     given_up: float = (
         0.0  # The share of its yield that may be lacking, since hits hung or killed the indexer.
     )
+    upset_s: float = 0.0  # For this long an upset hid the level at the start.
 
     def screening_factor(self) -> Estimate:
         """By how much the crystals in screened frames would raise its hit rate."""
@@ -121,15 +111,17 @@ class Stretch:
         shapes = self.shapes[:, first:end].copy()
         return Stretch(self.tallies[first:end], sent, hits, shapes, self.slice_s, self.outcome_dispersion)
 
-    def learn(self, priors: Sequence[Beliefs], profile: Profile, steps: list[int]) -> tuple[Noise, list[int]]:
+    def learn(self, priors: Sequence[Prior], profile: Profile, steps: list[int]) -> tuple[Noise, list[int]]:
         """`priors` are in the order of `Noise`. Also returns the steps: those that are known already, and any more."""
-        slice_s, shapes, (hits, frames, dispersion) = self.slice_s, self.shapes, self.hits
-        counts = Counts(hits, exposures(self.tallies, profile) * (frames > 0), dispersion)
-        jet, steps = fit_share(JET, priors[0].feared, counts, steps, shapes, slice_s)
+        slice_s, shapes, dispersion = self.slice_s, self.shapes, self.hits.dispersion
+        counts = self._exposed_hits(profile)
+        jet, steps = fit_share(JET, priors[0].beliefs.cautious, counts, steps, shapes, slice_s)
         if (outcomes := self._outcomes).has_answers:
             # Runs of outcomes may be steps too, so what they add to the dispersion must not hide those.
             counts = Outcomes(self.tallies, self.sent, dispersion).index_counts()
-            index_rate, steps = fit_share(CRYSTALS, priors[1].feared, counts, steps, shapes, slice_s)
+            index_rate, steps = fit_share(
+                CRYSTALS, priors[1].beliefs.cautious, counts, steps, shapes, slice_s
+            )
             jumps = np.zeros(len(self))
             jumps[steps] = 1.0
             resolution = CRYSTALS.fit(outcomes.resolution_series(), jumps, shapes, slice_s)
@@ -138,10 +130,34 @@ class Stretch:
                 Series(np.zeros(0), np.zeros(0)), np.zeros(0), shapes, slice_s
             )
         return Noise(
-            Learned(JET, priors[0].after(jet), jet),
-            Learned(CRYSTALS, priors[1].after(index_rate), index_rate),
-            Learned(CRYSTALS, priors[2].after(resolution), resolution, RESOLUTION_WANDER),
+            Learned.of("hit_rate", JET, priors[0], jet),
+            Learned.of("index_rate", CRYSTALS, priors[1], index_rate),
+            Learned.of("resolution", CRYSTALS, priors[2], resolution, RESOLUTION_WANDER),
+            profile,
         ), steps
+
+    def _exposed_hits(self, profile: Profile) -> Counts:
+        hits, frames, dispersion = self.hits
+        return Counts(hits, exposures(self.tallies, profile) * (frames > 0), dispersion)
+
+    def log_series(self, metric: str, profile: Profile, steps: Sequence[int]) -> Linearised:
+        """For the model. A slice that still lacks outcomes gets the mean of the others: its limits allow for that."""
+        if metric == "hit_rate":
+            return log_series(self._exposed_hits(profile), [*steps], self.slice_s)
+        sampled = self._outcomes.sampled
+        if metric == "index_rate":
+            indexed, answered, dispersion = self._outcomes.index_counts()
+            rate = indexed.sum() / answered.sum() if answered.any() else self._outcomes.rate_guess
+            counts = Counts(np.where(answered > 0, indexed, rate * sampled), sampled, dispersion)
+            return log_series(counts, [*steps], self.slice_s)
+        values, noise = self._outcomes.resolution_series()
+        usual = (USUAL_SPREAD / RESOLUTION_WANDER) ** 2 / self._outcomes.rate_guess / np.maximum(sampled, 1)
+        zeros = np.zeros(len(self))
+        if not len(values):
+            return Linearised(Series(zeros, usual), zeros, zeros)
+        seen = np.isfinite(noise)
+        values = np.where(seen, values, mean_of(Series(values, noise))[0])
+        return Linearised(Series(values, np.where(seen, noise, usual)), zeros, zeros)
 
     def series(self) -> dict[str, Series]:
         """The hit rate and the indexing rate as plain shares, and the resolution on a scale of its own, by slice."""
@@ -154,20 +170,24 @@ class Stretch:
     def mean(self, noise: Noise) -> Levels:
         return self._levels(noise, _Mean(self))
 
-    def at_start(self, noise: Noise, *, may_grow: bool) -> Levels:
-        """`may_grow`: further slices would be added to this stretch."""
-        reach = self._horizon(self.hits.events, self.hits.trials)
+    def at_start(
+        self, noise: Noise, bound: UpsetBound = NO_UPSET, steps: Sequence[int] = (), *, may_grow: bool = False
+    ) -> Levels:
+        """The level that a move leaves. `steps` lie within its `bound`. With `may_grow`, more slices are to come."""
+        upset = math.ceil(bound.reach_s / self.slice_s)
+        reach = upset + self._horizon(self.hits.events[upset:], self.hits.trials[upset:])
         near = self.between(0, reach)
-        return near._levels(noise, _AtMove(near, 1, may_grow=may_grow and reach >= len(self)))
+        weighting = _AtMove(near, noise.profile, 1, bound, steps, may_grow=may_grow and reach >= len(self))
+        return near._levels(noise, weighting)
 
     def at_end(self, noise: Noise) -> Levels:
         reach = self._horizon(self.hits.events[::-1], self.hits.trials[::-1])
         near = self.between(max(len(self) - reach, 0), len(self))
-        return near._levels(noise.without_fear(), _AtMove(near, -1, may_grow=False))
+        return near._levels(noise, _AtMove(near, noise.profile, -1))
 
     def _horizon(self, hits: Floats, frames: Floats) -> int:
-        if len(self) * self.slice_s <= HORIZON_S:
-            return len(self)
+        if len(hits) * self.slice_s <= HORIZON_S:
+            return len(hits)
         with_data = np.cumsum(frames > 0) * self.slice_s
         return 1 + int(
             max(np.searchsorted(with_data, HORIZON_S), np.searchsorted(hits.cumsum(), HORIZON_HITS))
@@ -222,6 +242,7 @@ class Stretch:
             seconds,
             recovered=recovered,
             given_up=outcomes.given_up_share,
+            upset_s=weighting.upset_s,
         )
 
     def _recovered(
@@ -241,7 +262,7 @@ class Stretch:
         factors = np.ones(len(self))
         if outcomes.has_answers:
             of_one = outcomes.sample_dispersion * (1 / outcomes.rate_guess - 1)
-            factors, _ = weighting.factors(noise.index_rate, outcomes.sampled, of_one)
+            factors, _ = weighting.fading(noise.index_rate, outcomes.sampled, of_one)
         found = Recovered.of(share * math.exp(log_factor), max(variance, 0.0), outcomes, factors)
         return found, found.crystals(outcomes, factors)
 
@@ -254,46 +275,75 @@ def _shares(counts: Counts) -> Series:
     return Series(events / np.maximum(trials, 1), noise)
 
 
-class _Mean(NamedTuple):
+@dataclass
+class _Mean:
     """Every frame counts alike."""
 
     stretch: Stretch
+    upset_s: float = 0.0
 
-    def factors(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
+    def fading(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
         return np.ones(len(trials)), np.inf
 
+    factors = fading
+
     def errors(self, learned: Learned, weights: Floats) -> Errors:
-        cautious = learned.beliefs.cautious
-        variances = learned.model.variances_of_mean(weights, self.stretch.slice_s)
-        return learned._replace(beliefs=Beliefs(cautious, cautious, cautious)).errors(
-            variances, self.stretch.shapes, weights
-        )
+        upsets, cautious = learned.upsets, learned.beliefs.cautious.ravel()
+        held = (self.stretch.shapes.dot(weights) / weights.sum())[SHAPE_OF, None] * learned.scale
+        variances = learned.model.variances_of_mean(weights, self.stretch.slice_s) * learned.scale**2
+        variances = variances + upsets.variances * held**2
+        return Errors.of(cautious, cautious, (upsets.heights * held).ravel(), variances.ravel())
 
     def finished(self, estimate: Estimate, least: float) -> Estimate:
         """The value stays the plain ratio. Its limits reach to the level without the upset."""
         return estimate
 
 
-class _AtMove(NamedTuple):
+@dataclass
+class _AtMove:
     """Frames count less the further they lie from the first slice, or from the last if `direction` is -1."""
 
     stretch: Stretch
+    profile: Profile
     direction: int
-    may_grow: bool
+    bound: UpsetBound = NO_UPSET
+    steps: Sequence[int] = ()
+    may_grow: bool = False
+    _levels: dict[str, Level] = field(default_factory=dict)
+
+    @property
+    def upset_s(self) -> float:
+        return max(level.upset_slices for level in self._levels.values()) * self.stretch.slice_s
 
     def factors(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
-        """Also the least variance that more slices could bring."""
-        calmness = learned.calmness(self.stretch.shapes)
-        outwards = (trials * calmness)[:: self.direction].copy()
+        """Fits the model to a metric, and gives its `fading`."""
+        slices, learnt = (
+            self.stretch.log_series(learned.metric, self.profile, self.steps),
+            learned.beliefs.wander,
+        )
+        slices = slices if self.direction > 0 else slices.reversed()
+        # At a stay's end nothing has been moved yet, and all its slices have taught the noise.
+        weights = learned.prior[:2] if self.direction > 0 else (learnt, learnt)
+        grid, outwards = Grid(learned.model, *weights, learnt), trials[:: self.direction]
+        self._levels[learned.metric] = level_at_move(
+            grid, slices, outwards, self.stretch.slice_s, self.bound, self.steps
+        )
+        return self.fading(learned, trials, noise)
+
+    def fading(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
+        """The factor by which each slice counts, and the least variance that more slices could bring."""
+        outwards, level = trials[:: self.direction].copy(), self._levels.get(learned.metric)
+        if level and outwards[level.upset_slices :].any():
+            outwards[: level.upset_slices] = 0
         factors, least = learned.model.fading(learned.beliefs.wander, outwards, noise, self.stretch.slice_s)
-        return factors[:: self.direction] * calmness, least if self.may_grow else np.inf
+        factors[: np.argmax(outwards > 0)] *= 1e-6
+        return factors[:: self.direction].copy(), least if self.may_grow else np.inf
 
     def errors(self, learned: Learned, weights: Floats) -> Errors:
-        variances = learned.model.variances_at_move(weights[:: self.direction].copy(), self.stretch.slice_s)
-        return learned.errors(variances, self.stretch.shapes, weights)
+        return self._levels[learned.metric].errors(weights[:: self.direction], learned.scale)
 
     def finished(self, estimate: Estimate, least: float) -> Estimate:
-        """Without what is expected of an upset. `least` is the variance that more data could bring it down to."""
+        """At the level that the model expects. `least` is the variance that more data could bring it down to."""
         upset, fear = estimate.errors.mean, estimate.errors.fear
         return replace(
             estimate,

@@ -13,8 +13,7 @@ from msgspec.structs import replace
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.jet.levels import HORIZON_S, Levels, Noise, Stretch
-from beamloop.verdicts.jet.upset import UNSETTLED_S
-from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series, mean_of
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.knob_memory import PROMPT_S
@@ -69,7 +68,7 @@ def find_jumps(
         if metric != "hit_rate" and (turn := _turn_of(series, math.ceil(HORIZON_S / stay.slice_s))):
             # Where no step cuts the stay, its start is blurred with what came after the turn.
             part, cuts, horizon = stay.between(0, turn), [*steps, turn], turn
-            level = part.at_start(learn(part), may_grow=False).estimates.get(metric, level)
+            level = part.at_start(learn(part)).estimates.get(metric, level)
         size = level.log_value - before[metric]
         if metric == "hit_rate" and (
             early := _early_jump(series, min([settled, *steps]), before[metric], beliefs[metric])
@@ -83,7 +82,7 @@ def find_jumps(
             border = math.exp(before[metric] + (1 - GONE_BACK) * size)
         back = _first_return(series, border, size, steps, settled)
         sudden = any(abs(cut - back) <= settled / 2 for cut in cuts)
-        if not back or (back * stay.slice_s < UNSETTLED_S and not sudden):  # No verdict comes so soon.
+        if not back:
             jumps.append(Jump(metric))
             continue
         chance = _chance_of_return(metric, beliefs[metric], size, back * stay.slice_s, sudden=sudden)
@@ -162,14 +161,6 @@ def _first_return(series: Series, border: float, jump: float, steps: Sequence[in
             if math.copysign(1, jump) * (held - after) > JUMP_DEVIATIONS * math.sqrt(one + other):
                 return back
     return 0
-
-
-def mean_of(series: Series, first: int, end: int) -> tuple[float, float]:
-    """The mean of these slices, and its variance of counting."""
-    weights = 1 / series.noise[first:end]
-    if not (total := float(weights.sum())):
-        return 0.0, math.inf
-    return float(weights.dot(series.values[first:end])) / total, 1 / total
 
 
 def _turn_of(series: Series, end: int) -> int:

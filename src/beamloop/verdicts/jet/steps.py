@@ -37,6 +37,17 @@ class Counts(NamedTuple):
     dispersion: float  # Variance of a count, over what independent trials would give.
 
 
+class Linearised(NamedTuple):
+    """The log of a share, to first order around its local mean."""
+
+    series: Series
+    jumps: Floats  # The variance of a step before each slice.
+    smooth: Floats  # The log of that local mean.
+
+    def reversed(self) -> "Linearised":
+        return Linearised(Series(*(each[::-1] for each in self.series)), self.jumps[::-1], self.smooth[::-1])
+
+
 class Fit(NamedTuple):
     upsets: Upsets
     steps: list[int]  # The first slice after each step, in rising order.
@@ -47,14 +58,14 @@ def fit_share(
 ) -> Fit:
     """`steps` are known already. `shapes` are those of an upset, which is no step."""
     steps, shortest = sorted(steps), max(round(SHORTEST_PART_S / slice_s), 2)
-    series, jumps = _series(counts, steps, slice_s)
+    series, jumps, _ = log_series(counts, steps, slice_s)
     fit = model.fit(series, jumps, shapes, slice_s)
     for _ in range(MOST_STEPS):
         place, deviance = _likeliest_step(*counts[:2], _bounds(counts, steps), shortest, slice_s)
         if deviance < 2 * np.log(STEP_ODDS) * counts.dispersion:
             break
         # Both explanations are tried on the same series.
-        series, jumps = _series(counts, sorted([*steps, place]), slice_s)
+        series, jumps, _ = log_series(counts, sorted([*steps, place]), slice_s)
         stepped = model.fit(series, jumps, shapes, slice_s)
         jumps[place] = 0
         smooth = model.fit(series, jumps, shapes, slice_s)
@@ -73,22 +84,23 @@ def _bounds(counts: Counts, steps: list[int]) -> npt.NDArray[np.int64]:
     return np.array([0, *steps, len(counts.trials)], np.int64)
 
 
-def _series(counts: Counts, steps: list[int], slice_s: float) -> tuple[Series, Floats]:
-    """The log of the share, to first order around its local mean, and the variance of a step before each slice."""
-    values, noise, jumps = _linearised(*counts, _bounds(counts, steps), max(round(LOCAL_S / slice_s), 1))
-    return Series(values, noise), jumps
+def log_series(counts: Counts, steps: list[int], slice_s: float) -> Linearised:
+    values, noise, jumps, smooth = _linearised(
+        *counts, _bounds(counts, steps), max(round(LOCAL_S / slice_s), 1)
+    )
+    return Linearised(Series(values, noise), jumps, smooth)
 
 
 @kernel(nogil=False)
 def _linearised(
     events: Floats, trials: Floats, dispersion: float, bounds: npt.NDArray[np.int64], least_reach: int
-) -> tuple[Floats, Floats, Floats]:
+) -> tuple[Floats, Floats, Floats, Floats]:
     local = _local_shares(events, trials, bounds, least_reach)
     level, jumps = np.log(local), np.zeros(len(trials))
     for place in bounds[1:-1]:
         jumps[place] = max(STEP_VARIANCE, (level[place] - level[place - 1]) ** 2)
     noise = dispersion * np.maximum(1 - local, 0.02) / (local * trials)
-    return level + events / (local * np.maximum(trials, 1e-9)) - 1, noise, jumps
+    return level + events / (local * np.maximum(trials, 1e-9)) - 1, noise, jumps, level
 
 
 @kernel(nogil=False)

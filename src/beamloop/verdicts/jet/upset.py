@@ -1,8 +1,6 @@
 """What a move may do to a metric for a moment. A verdict is about the level that is left when that has passed.
 
-On the log scale an *upset* is a height times a shape that dies away. Each *kind* has a shape and a usual height, and
-the first kind is no upset at all. The filters of `wander` say how well each shape fits the slices, and from that
-follow each kind's likelihood and its height.
+On the log scale an *upset* is a height times a shape that ends or dies away. An `UpsetBound` says how long it can last.
 """
 
 from typing import NamedTuple
@@ -11,32 +9,42 @@ import numpy as np
 
 from beamloop.verdicts.mixture import Floats
 
-# Each shape is exp(-(t / time) ** power).
-_TIMES_S, _POWERS = np.array([0.35, 1.0, 3.0, 2.0]), np.array([1, 1, 1, 4])
-# For each kind: its shape, the deviation of its height, and the weights with which it is expected and feared.
-# The slow ones of a moderate height start just like a twofold change, so each is feared about as much as no upset.
-_KINDS = np.array(
-    [
-        (0, 0.0, 1.0, 1.0),
-        (0, 1.2, 0.005, 0.005),
-        (1, 0.35, 0.01, 0.01),
-        (1, 1.2, 0.015, 0.015),
-        (2, 0.35, 0.005, 1.1),
-        (2, 1.2, 0.005, 0.015),
-        (3, 0.35, 0.002, 1.4),
-        (3, 1.2, 0.001, 0.003),
-    ]
-)
-SHAPE_OF, USUAL, FEARS = _KINDS[:, 0].astype(np.intp), _KINDS[:, 2], _KINDS[:, 3]
-_VARIANCES = _KINDS[:, 1:2] ** 2
-# For this long a move may do anything to the jet, even stop it. So a shorter epoch says nothing of its level.
-UNSETTLED_S = 1.2
-# A step this soon after a move may be the move's doing, or the end of an upset that held until then.
-SETTLING_S = 4.0
-# An upset may last this much longer than the longest that is known, and its end takes this long to show.
+# A jet may falter for this long by itself, so a shorter stay or gap says little about it.
+BRIEF_S = 1.2
+# An upset may last this much longer than the longest that has been seen, and its end takes this long to show.
 LONGER_UPSET, SHOWING_S = 1.25, 0.5
-# A slice that is still upset by this much counts half towards the level at a move.
-TOLERATED = 0.1
+HEIGHTS = np.array([0.4, 1.3])  # The deviations of an ordinary upset's height, and of a large one's.
+
+# While the jet's noise is learnt, an upset is one of these decays, with one of the heights. The first kind is none.
+_DECAYS_S = np.array([0.35, 1.0, 3.0])
+SHAPE_OF = np.r_[0, np.arange(len(_DECAYS_S)).repeat(len(HEIGHTS))]
+KIND_VARIANCES = np.r_[0.0, np.tile(HEIGHTS**2, len(_DECAYS_S))]
+
+
+class UpsetBound(NamedTuple):
+    """The longest upset that a move may have made."""
+
+    seconds: float = 0.0
+    is_known: bool = (
+        True  # It was declared or measured. Otherwise it is a guess, and slower upsets are feared too.
+    )
+    risk: float = 0.0  # That a measured bound is exceeded. The verdict leaves that much of its 5% unspent.
+    jet_may_step: bool = (
+        True  # By itself within this time. If not, a change that shows only after it is the move's.
+    )
+
+    @property
+    def reach_s(self) -> float:
+        """Until then the move may do anything to the jet."""
+        return self.seconds if self.is_known else LONGER_UPSET * self.seconds
+
+    @property
+    def wait_s(self) -> float:
+        """How long a stay must last to say anything of its level."""
+        return self.seconds if self.is_known else self.reach_s + SHOWING_S
+
+
+NO_UPSET = UpsetBound()
 
 
 class Upsets(NamedTuple):
@@ -47,21 +55,17 @@ class Upsets(NamedTuple):
     variances: Floats  # Of the heights.
 
 
-def wait_for(upset_s: float) -> float:
-    """How long a stay must last to say anything of its level, if the move may upset the jet for `upset_s`."""
-    return LONGER_UPSET * upset_s + SHOWING_S if upset_s > UNSETTLED_S else UNSETTLED_S
+def decays(ages_s: Floats) -> Floats:
+    """A row for each shape that `SHAPE_OF` refers to, at these times after the move."""
+    return np.asarray(np.exp(-np.minimum(np.maximum(ages_s, 0) / _DECAYS_S[:, None], 40)))
 
 
-def shapes(ages_s: Floats) -> Floats:
-    """A row for each shape, at these times after the move."""
-    return np.asarray(
-        np.exp(-np.minimum((np.maximum(ages_s, 0) / _TIMES_S[:, None]) ** _POWERS[:, None], 40))
-    )
+def fit_upsets(log_likelihood: Floats, scores: Floats, information: Floats, priors: Floats) -> Upsets:
+    """From the log likelihood without an upset, and for each kind its slope and curvature with the height.
 
-
-def fit_upsets(log_likelihood: Floats, scores: Floats, information: Floats) -> Upsets:
-    """From the log likelihood without an upset, and for each shape its slope and curvature with the height."""
-    scores, narrowing = scores[SHAPE_OF], 1 + _VARIANCES * information[SHAPE_OF]
-    variances = _VARIANCES / narrowing
+    `priors` holds the variance of each kind's height before any data.
+    """
+    narrowing = 1 + priors[:, None] * information
+    variances = priors[:, None] / narrowing
     heights = scores * variances
     return Upsets(log_likelihood + (scores * heights - np.log(narrowing)) / 2, heights, variances)

@@ -1,7 +1,7 @@
-"""How long each knob may upset the jet: what the site has declared, and what the knob's own moves have shown.
+"""How long each knob may upset the jet: what the site has declared or measured, and what the knob's moves have shown.
 
 Until it ends, an upset looks just like a real change. So a verdict waits for the longest upset that its move may have
-made. A knob without a declaration is presumed to make upsets, however many of its moves have made none: those say
+made. A knob with neither is presumed to make upsets, however many of its moves have made none: those say
 little about a move of another size or direction.
 
 A trial adds up many moves, so it is misled by upsets that are too small or too brief for a verdict to notice, if they
@@ -13,22 +13,30 @@ journal/upsets-by-knob.md and journal/upsets-in-trials.md give the reasons for t
 """
 
 import sys
-from bisect import bisect_left, insort
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from beamloop.config.instrument import KnobConfig
+from scipy.special import bdtrc
 
-PRESUMED_UPSET_S = 3.2  # Of a knob that is not declared to be calm.
+from beamloop.config.instrument import KnobConfig
+from beamloop.verdicts.jet.upset import NO_UPSET, UpsetBound
+from beamloop.verdicts.risk import MOST_WAIT_RISK
+
+PRESUMED_UPSET_S = 3.2  # Of a knob that is neither declared nor measured.
+PRESUMED_UPSET = UpsetBound(PRESUMED_UPSET_S, is_known=False)
 REMEMBERED_MOVES = 22
+TIMING_S = 0.15  # The end of an upset is known to within this time.
 # A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
 PROMPT_S, LATE_S = 10.0, 30.0
 # Two holds are alike within this factor. Those over `LATE_S` need the second.
 ALIKE, CLOSELY_ALIKE = 1.5, 1.25
-EXCESS_RETURNS = (
-    0.75  # Returns are the knob's doing if they are this many more than the jet alone would make.
-)
+# Sudden returns are the knob's doing if they are this many more than the jet alone would make.
+EXCESS_RETURNS = 0.75
+# Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
+# knob that cannot touch the jet.
+RARE_RETURNS, RARE_WITHOUT_TOUCH = 0.04, 0.003
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -52,6 +60,14 @@ Moves = dict[str, dict[int, Move]]
 """By knob, and by the number of the steady epoch that followed. Those of earlier experiments are negative."""
 
 
+class Measured(NamedTuple):
+    """What commissioning has found of a knob."""
+
+    upset_s: float  # The longest upset after any of its moves.
+    moves: int  # The next upset is longer than all of theirs with a chance of at most 1 / (moves + 1).
+    after_epoch: int = -1  # The knob's moves up to this epoch cannot revoke it.
+
+
 class KnobMemory:
     """The moves of every knob, from which `upset_s` follows.
 
@@ -61,6 +77,7 @@ class KnobMemory:
 
     def __init__(self, knobs: Mapping[str, KnobConfig] | None = None) -> None:
         self._knobs = knobs or {}
+        self.measured: dict[str, Measured] = {}  # By knob. A declaration goes before it.
         self._moves: Moves = {}
         self._epochs: dict[str, list[int]] = {}  # Of each knob's moves, in rising order.
 
@@ -75,19 +92,45 @@ class KnobMemory:
 
         return tuple(filter(differs, sorted({*before, *after}))) or (NO_KNOB,)
 
-    def upset_s(self, knobs: Sequence[str], epoch: int) -> float:
+    def bound(self, knobs: Sequence[str], epoch: int) -> UpsetBound:
         """The longest upset that a move of these knobs may have made, by the moves that came before this epoch."""
         if NO_KNOB in knobs:  # Any of them may have gone away and come back.
             knobs = [NO_KNOB, *(self._knobs or self._moves)]
-        return max(self._upset_s(knob, epoch) for knob in knobs)
+        bounds = [self._bound(knob, epoch) for knob in knobs]
+        longest = max(bounds, key=lambda bound: bound.wait_s, default=NO_UPSET)
+        risk = sum(bound.risk for bound in bounds)
+        if risk > MOST_WAIT_RISK or not all(bound.is_known for bound in bounds):
+            return UpsetBound(max(PRESUMED_UPSET_S, *(bound.seconds for bound in bounds)), is_known=False)
+        return longest._replace(risk=risk)
 
-    def _upset_s(self, knob: str, epoch: int) -> float:
-        known = self._moves.get(knob, {})
-        end = bisect_left(epochs := self._epochs.get(knob, []), epoch)
-        moves = tuple(known[each] for each in epochs[max(end - REMEMBERED_MOVES, 0) : end])
-        declared_s, shown_s = self._declared_s(knob), _longest_shown_s(moves)
-        is_calm = not shown_s and declared_s is not None
-        return max(declared_s or 0.0, shown_s, 0.0 if is_calm else PRESUMED_UPSET_S)
+    def upset_s(self, knobs: Sequence[str], epoch: int) -> float:
+        return self.bound(knobs, epoch).seconds
+
+    def revoked(self, knob: str) -> float | None:
+        """The length of an upset that has outlasted what was measured of this knob, if there has been one."""
+        if (measured := self.measured.get(knob)) is None:
+            return None
+        shown_s = self._shown_s(knob, sys.maxsize)
+        return shown_s if shown_s > measured.upset_s + TIMING_S else None
+
+    def _bound(self, knob: str, epoch: int) -> UpsetBound:
+        declared_s, shown_s, known = self._declared_s(knob), self._shown_s(knob, epoch), None
+        if declared_s is not None:
+            known = UpsetBound(declared_s)
+        elif measured := self.measured.get(knob):
+            known = UpsetBound(measured.upset_s, risk=1 / (measured.moves + 1))
+        if known is not None and shown_s <= known.seconds + TIMING_S:
+            return known
+        return UpsetBound(max(shown_s, known.seconds if known else 0.0, PRESUMED_UPSET_S), is_known=False)
+
+    def _shown_s(self, knob: str, epoch: int) -> float:
+        """The longest upset that the knob's newest moves before this epoch have made."""
+        epochs, measured = self._epochs.get(knob, []), self.measured.get(knob)
+        first = bisect_right(epochs, measured.after_epoch) if measured else 0
+        end = bisect_left(epochs, epoch)
+        newest = epochs[max(end - REMEMBERED_MOVES, first) : end]
+        rare = RARE_WITHOUT_TOUCH if self._declared_s(knob) == 0 else RARE_RETURNS
+        return _longest_shown_s(tuple(self._moves[knob][number] for number in newest), rare)
 
     def trial_wait_s(self, knobs: Sequence[str]) -> float:
         """In a trial that moves these knobs to and fro, no frame counts that comes sooner after a move."""
@@ -135,13 +178,13 @@ def _rank(move: Move) -> tuple[bool, float, bool, Move]:
 
 
 @lru_cache(maxsize=64)
-def _longest_shown_s(moves: tuple[Move, ...]) -> float:
+def _longest_shown_s(moves: tuple[Move, ...], rare: float) -> float:
     return max(
-        (move.held_s for move in moves if move.held_s and _is_the_knobs_doing(move, moves)), default=0.0
+        (move.held_s for move in moves if move.held_s and _is_the_knobs_doing(move, moves, rare)), default=0.0
     )
 
 
-def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
+def _is_the_knobs_doing(move: Move, moves: Sequence[Move], rare: float) -> bool:
     """Whether this jump's return was the end of an upset.
 
     A jet that drifts or steps undoes some real changes by itself, but at no particular time, and rises as often as
@@ -156,7 +199,9 @@ def _is_the_knobs_doing(move: Move, moves: Sequence[Move]) -> bool:
         return len(alike) >= max(3, 2 * jumps / 3)
     if move.held_s > PROMPT_S and len(alike) < 2 * sum(it.held_s > PROMPT_S for it in returns) / 3:
         return False
-    return len(alike) > jumps * move.chance + EXCESS_RETURNS
+    if move.sudden:
+        return len(alike) > jumps * move.chance + EXCESS_RETURNS
+    return bool(bdtrc(len(alike) - 1, max(jumps, len(alike)), move.chance) < rare)
 
 
 def _held_alike(other: Move, move: Move) -> bool:

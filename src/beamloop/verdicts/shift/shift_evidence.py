@@ -16,9 +16,10 @@ from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
-from beamloop.verdicts.evidence import CONFIRM_S, Evidence, Lessons, pack, unpack
+from beamloop.verdicts.evidence import CONFIRM_S, Evidence, pack, unpack
 from beamloop.verdicts.jet.reversals import Jump
-from beamloop.verdicts.jet.upset import wait_for
+from beamloop.verdicts.jet.upset import UpsetBound
+from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.best import (
     EVIDENCE_WORK,
@@ -33,7 +34,7 @@ from beamloop.verdicts.shift.best import (
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
 from beamloop.verdicts.shift.by_epoch import in_order
 from beamloop.verdicts.shift.comparability import Indexed, as_far_as_alike, with_unscreened_ice
-from beamloop.verdicts.shift.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET_S, KnobMemory, Move
+from beamloop.verdicts.shift.knob_memory import LATE_S, NO_KNOB, PRESUMED_UPSET, KnobMemory, Move
 from beamloop.verdicts.shift.running_totals import RunningTotals
 
 UNPACKED_EPOCHS = 96
@@ -230,9 +231,9 @@ class ShiftEvidence:
             return dataclasses.replace(lessons, unreturned=None)  # It says nothing of these knobs.
         return lessons
 
-    def upset_s(self, number: int) -> float:
+    def upset_bound(self, number: int) -> UpsetBound:
         """For how long the move that led to this epoch may have upset the jet."""
-        return self.memory.upset_s(knobs, number) if (knobs := self._moved(number)) else 0.0
+        return self.memory.bound(self._moved(number), number)
 
     def upset_is_declared(self, number: int) -> bool:
         """Whether each knob whose move led to this epoch has an `upset_s`."""
@@ -244,11 +245,11 @@ class ShiftEvidence:
         Of knobs that moved together, it speaks only of those that were waited for, unless a jump outlasted that wait.
         """
         last = max(evidence.jumps, key=lambda jump: (jump.held_s, jump.sudden), default=Jump(""))
-        if not last.held_s and evidence.seconds < wait_for(PRESUMED_UPSET_S):
+        if not last.held_s and evidence.seconds < PRESUMED_UPSET.wait_s:
             return
         knobs: Iterable[str] = self._moved(number)
         if last.held_s <= evidence.wait_s:
-            knobs = [it for it in knobs if wait_for(self.memory.upset_s([it], number)) >= evidence.wait_s]
+            knobs = [it for it in knobs if self.memory.bound([it], number).wait_s >= evidence.wait_s]
         watched_s = min(evidence.seconds // 1, LATE_S)
         # A young step may be a burst, so a longer look must be able to take it back.
         is_sure_step = last.sudden and evidence.seconds - last.held_s >= CONFIRM_S

@@ -1,12 +1,9 @@
-"""The band within which a metric would have stayed if nothing had been moved.
+"""Plain means of the two factors of the yield over any stretch of slices, and how much they vary by themselves.
 
-Everything is on the log scale. A statement compares the mean since a move with the level just before it. The band is
-some deviations of that difference: those of counting, and those of the wander and drift that the filters have learned.
-`shams` widens it for a jet that is not like their model.
+Everything is on the log scale. They are cheap enough to be worked out for hundreds of stretches at each look, as sham
+moves and the return of a change need.
 """
 
-import math
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -16,9 +13,8 @@ from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.counts.outcomes import dispersion_of
 from beamloop.verdicts.counts.rates import hit_counts
 from beamloop.verdicts.counts.strata import exposures
-from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.evidence import Evidence, Lessons
-from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
+from beamloop.verdicts.jet.wander import CRYSTALS, JET
+from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Floats
 
 # Each metric is a sum of the logs of these two factors: hits per frame, and indexed frames per hit.
@@ -44,31 +40,13 @@ class Motion(NamedTuple):
         return np.asarray(self.wander @ kept + self.walk[:, None] * lengths_s / 3)
 
 
-@lru_cache(maxsize=8)
-def motion_of(evidence: Evidence) -> Motion:
-    """What the shift has shown up to the end of this epoch."""
-    beliefs = list(zip(_MODELS, (evidence.lessons.jet.belief, evidence.lessons.index_rate), strict=True))
+def motion_of(lessons: Lessons) -> Motion:
+    beliefs = list(zip(_MODELS, (lessons.jet.belief, lessons.index_rate), strict=True))
     wander = [
         np.bincount(_TIMES_S.searchsorted(model.time_s), belief * model.size**2, len(_TIMES_S))
         for model, belief in beliefs
     ]
     return Motion(np.array(wander), np.array([belief.dot(model.walk) for model, belief in beliefs]))
-
-
-def deviations(ratio: Estimate, variance: float, allowance: float = 0.0) -> float:
-    """How far a ratio lies from 1, with its sign, once all that is missing has turned out against it.
-
-    `variance` is the jet's, and takes the place of the ratio's own `errors`. `allowance` is taken off the log too.
-    """
-    side = ratio.below if ratio.log_value > 0 else ratio.above
-    beyond = max(abs(ratio.log_value) - side.unknown - side.scattered - allowance, 0.0)
-    return math.copysign(beyond / math.sqrt(variance + side.variance), ratio.log_value)
-
-
-def forecast_variances(motion: Motion, seen_s: float, gap_s: float) -> dict[str, float]:
-    """By metric: of the mean over `seen_s`, around the level `gap_s` before that began. Wander starts afresh."""
-    of_factor = motion.variances(np.array([seen_s]))[:, 0] + motion.walk * min(gap_s, LONGEST_WALK_S)
-    return {metric: float(of_factor[list(factors)].sum()) for metric, factors in FACTORS.items()}
 
 
 def in_slices(lengths_s: Floats, slice_s: float) -> Table:

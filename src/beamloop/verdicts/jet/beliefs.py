@@ -1,0 +1,101 @@
+"""What is believed of a metric's noise after a move, before the new epoch can show it.
+
+The first swing of a jet that has turned rough looks like a change of its level. Only what follows tells them apart,
+so a call must hold even then. A *fear* is the weight of such a jet, where one that stays as it was has 1. Only the
+slices of its own stay can allay a fear. Earlier calm moves cannot, since the moves without effect may be just those
+that are not calm: see journal/ordinary-changes.md. A knob that cannot touch the jet cannot roughen it.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.verdicts.jet.upset import KIND_VARIANCES, Upsets
+from beamloop.verdicts.jet.wander import CRYSTALS, JET, SLOW_WANDER_S
+from beamloop.verdicts.mixture import Floats
+
+# A real jet may hold steady for minutes and then drift. So its drift may take any size once in this time, but no stay
+# counts as longer than the second.
+NEW_DRIFT_S, LONGEST_STAY_S = 240.0, 60.0
+ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
+ROUGHER = 1.6
+# That the jet turns rough and slow. One that turns rough and stays fast soon shows that, and needs no fear.
+ROUGH_FEAR = 0.3
+EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
+# While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
+UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.03, 0.003
+CRYSTAL_UPSET_WEIGHT = 0.001  # A move seldom upsets the indexing rate or the resolution.
+
+
+class Memory(NamedTuple):
+    """What the last steady epoch showed of the jet's wander."""
+
+    belief: Floats
+    seconds: float = (
+        0.0  # How long that epoch lasted. Up to release 0.3.0 a share stood here, which does no harm.
+    )
+    upsets: Floats = np.zeros(
+        24
+    )  # Unused. It is stored as an array, in which releases up to 0.6.0 have this place.
+
+
+class Beliefs(NamedTuple):
+    """Two sets of weights, for each kind of upset (a row) and each point of a grid of wander."""
+
+    expected: Floats
+    cautious: (
+        Floats  # For an epoch's own intervals. Nobody waits for those, so they allow for a rough jet in full.
+    )
+
+    def after(self, upsets: Upsets) -> "Beliefs":
+        likelihood = np.exp(upsets.log_likelihood - upsets.log_likelihood.max())
+        expected, cautious = (weights * likelihood for weights in self)
+        return Beliefs(expected / expected.sum(), cautious / cautious.sum())
+
+    @property
+    def wander(self) -> Floats:
+        return np.asarray(self.expected.sum(axis=0))
+
+
+class Prior(NamedTuple):
+    """For one metric, before any slice of the new epoch."""
+
+    expected: Floats  # For each point of its grid.
+    feared: Floats  # For a call. They may add up to more than 1.
+    beliefs: Beliefs
+
+
+def priors(memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool) -> list[Prior]:
+    """For the three metrics, from the beliefs about their wander that the epoch before has left."""
+    jet = JET.with_new_drift(memory.belief, min(memory.seconds, LONGEST_STAY_S) / NEW_DRIFT_S)
+    return _priors(may_upset, *(belief.tobytes() for belief in (jet, index_rate, resolution)))
+
+
+@lru_cache(maxsize=8)
+def _priors(may_upset: bool, *packed: bytes) -> list[Prior]:
+    jet, *crystals = map(np.frombuffer, packed)
+    kinds = np.where(KIND_VARIANCES, UPSET_WEIGHT if may_upset else STRAY_UPSET_WEIGHT, 1.0)[:, None]
+    rough, slow = ((chances.T @ jet.reshape(len(chances), -1)).ravel() for chances in (_TO_ROUGH, _TO_SLOW))
+    unchanged, fear = JET.after_move(jet), may_upset * ROUGH_FEAR * slow
+    expected = unchanged + EXPECTED_SHARE * fear
+    found = [Prior(expected, unchanged + fear, Beliefs(kinds * expected, kinds * (unchanged + rough)))]
+    kinds = np.where(KIND_VARIANCES, CRYSTAL_UPSET_WEIGHT, 1.0)[:, None]
+    for belief in map(CRYSTALS.after_move, crystals):
+        found.append(Prior(belief, belief, Beliefs(kinds * belief, kinds * belief)))
+    return found
+
+
+def _near(points: Floats, centres: Floats, log_width: float) -> Floats:
+    return np.asarray(np.exp(-0.5 * (np.log(points / centres[:, None]) / log_width) ** 2))
+
+
+def _chances(weights: Floats) -> Floats:
+    return np.asarray(weights / weights.sum(axis=1, keepdims=True))
+
+
+# From each size and time of wander (a row) to each (a column).
+_SIZE, _TIME_S = (each[:: len(JET.drifts)] for each in (JET.size, JET.time_s))
+_ROUGH = _near(_SIZE, np.maximum(ROUGHER * _SIZE, ROUGH_SIZE), 0.16)
+_TO_ROUGH = _chances(_ROUGH * _near(_TIME_S, np.maximum(_TIME_S, 0.5), 0.9))
+_TO_SLOW = _chances(_ROUGH * (_TIME_S >= SLOW_WANDER_S))
