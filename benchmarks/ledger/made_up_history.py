@@ -29,6 +29,7 @@ from beamloop.verdicts.shift.shift_evidence import _COUNTERS, Span
 
 FIRST, PERIOD = BLOCK_ROWS, 5 * BLOCK_ROWS  # These epochs of the young experiment are repeated.
 STEP = 3200  # An age is a multiple of this: whole periods, blocks and pages.
+_SMALL = re.compile("digests of|kinds$|manifest$")  # Tables that have no row for each epoch.
 encode, decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 
@@ -45,6 +46,11 @@ class History:
         for portion in self._young.all_rows(1 << 20):
             for table, key, _ in portion:
                 self._rows.setdefault(table, {})[key] = None
+        keys = (name for name in self._header.sizes if name.startswith("set keys of "))
+        self._mappings = [name.removeprefix("set keys of ") for name in keys]
+        self._by_epoch = [
+            name for name in self._mappings if not (name == "results" or "blocks of" in name or _SMALL.search(name))
+        ]
 
     async def write(self, ledger_folder, save_records, commit):
         counted, rows = BatchSet(), np.zeros(self._age, old_results._ROW)
@@ -61,7 +67,7 @@ class History:
                 database.commit()
             end = Place(1, self._beamline.first_frame(self._age))
             manifest = _Manifest(Progress(counted, end, pixels_expired=end), int(rows["included"].sum()))
-            database.add([sealed("manifest", 0, encode(manifest)), *self._other_rows(rows)])
+            database.add([*self._other_rows(rows), sealed("manifest", 0, encode(manifest))])
             database.commit()
         for first in range(0, self._age, EPOCHS_A_PAGE):
             epochs = [self._beamline.epoch(n, closed=True) for n in range(first, first + EPOCHS_A_PAGE)]
@@ -105,8 +111,8 @@ class History:
         original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
         for key in self._rows.get(pages := f"pages of {original}", ()):
             yield sealed(f"pages of {number}", key, self._read(pages, key))
-        for table in self._tables_by_epoch():
-            if original not in self._rows[table]:
+        for table in self._by_epoch:
+            if original not in self._rows.get(table, ()):
                 continue
             value = self._read(table, original)
             if table == "entries":
@@ -122,24 +128,16 @@ class History:
                 value = encode(_moved(decode(value, type=Verdict), number))
             yield sealed(table, number, value)
 
-    def _tables_by_epoch(self):
-        if not hasattr(self, "_tables"):
-            names = (name.removeprefix("set keys of ") for name in self._header.sizes if "keys of" in name)
-            self._tables = [
-                n for n in names if n != "results" and max(self._rows.get(n, [0])) >= FIRST + PERIOD
-            ]
-        return self._tables
-
     def _other_rows(self, result_rows):
         """The blocks of paged columns, the few small tables, and the sets and columns."""
         sizes, blocks = {}, self._age // BLOCK_ROWS
         for table, rows in self._rows.items():
             if table.startswith("blocks of"):
-                for index in range(blocks):
-                    yield sealed(
-                        table, index, self._read(table, original_of(index * BLOCK_ROWS) // BLOCK_ROWS)
-                    )
-            elif re.search("^digests of|kinds$", table):
+                originals = (original_of(index * BLOCK_ROWS) // BLOCK_ROWS for index in range(blocks))
+                for index, original in enumerate(originals):
+                    if original in rows:
+                        yield sealed(table, index, self._read(table, original))
+            elif _SMALL.search(table) and table in self._mappings:
                 yield from (sealed(table, key, self._read(table, key)) for key in rows)
         for name, (row_bytes, size) in self._header.sizes.items():
             data = b"".join(self._read(name, key) for key in range(-(-size // CHUNK_BYTES)))
@@ -156,7 +154,8 @@ class History:
                 data = np.array(
                     [(np.frombuffer(data, _COUNTERS)["changes"][0], count, 0)], _COUNTERS
                 ).tobytes()
-            elif size >= (first + period) * row_bytes:
+            elif not _SMALL.search(name):
+                data = data.ljust((first + period) * row_bytes, b"\0")
                 data = data[first * row_bytes : (first + period) * row_bytes] * (count // period)
             sizes[name] = row_bytes, len(data)
             for key, start in enumerate(range(0, len(data), CHUNK_BYTES)):

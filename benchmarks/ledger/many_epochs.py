@@ -202,12 +202,12 @@ class Bench:
         """With one ledger, since the other can copy its checkpoint."""
         self._start_those_stopped(self._cluster.nodes("ledger")[1:])
         await until(lambda: self.watcher.final is not None, 600)
-        began, self.beamline.hurry_to = time.monotonic(), age
+        began, self.beamline.hurry_to, hurries = time.monotonic(), age, self.watcher.final < age
         while self.watcher.final < age:
             with suppress(TimeoutError):
                 await until(lambda: self.watcher.final >= age, 20)
             self._say_memory(f"after {time.monotonic() - began:.0f} s")
-        await asyncio.sleep(RECORDS_KEPT_S + 10)  # Until the hurried epochs' pixels have expired.
+        await asyncio.sleep(hurries * (RECORDS_KEPT_S + 10))  # Until the hurried epochs' pixels have expired.
         self._start_those_stopped([])
         await self._until_ready()
 
@@ -347,7 +347,8 @@ async def run(cluster, options):
             tasks = [group.create_task(work) for work in works]
             try:
                 await bench.grow_to(options.past + options.epochs)
-                await bench.measure()
+                if options.rounds:
+                    await bench.measure()
             finally:
                 bench.kill_store()
                 for task in tasks:

@@ -310,11 +310,8 @@ class CatchUp:
     def _has_the_recent(self) -> bool:
         """Whether reading backwards has gone far enough."""
         entries_by_epoch = self._join.entries_by_epoch
-        steady = [
-            it
-            for it in entries_by_epoch[self._ledger_state.judge.first_recent :]
-            if it.epoch.kind == "steady"
-        ] or entries_by_epoch
+        recent = list(entries_by_epoch.recent_from(self._ledger_state.judge.first_recent))
+        steady = [epoch_entries for epoch_entries in recent if epoch_entries.epoch.kind == "steady"] or recent
         start, end = self._position.span_of(steady[-1])
         target = end - TAIL_S if end - start > TAIL_S else self._tail_of(steady[-2:][0])
         return self._read_from <= target and not (self._news and self._following.deferred_news)
