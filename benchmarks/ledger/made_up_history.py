@@ -49,7 +49,9 @@ class History:
         keys = (name for name in self._header.sizes if name.startswith("set keys of "))
         self._mappings = [name.removeprefix("set keys of ") for name in keys]
         self._by_epoch = [
-            name for name in self._mappings if not (name == "results" or "blocks of" in name or _SMALL.search(name))
+            name
+            for name in self._mappings
+            if not (name == "results" or "blocks of" in name or _SMALL.search(name))
         ]
 
     async def write(self, ledger_folder, save_records, commit):

@@ -10,7 +10,6 @@ record too.
 """
 
 import asyncio
-import itertools
 from collections.abc import Sequence
 
 import msgspec
@@ -42,7 +41,6 @@ _OF_OUTCOMES = (
     "indexed_without_pixels",
 )
 _PAGE_POLL_S = 0.001
-_STAMPS = itertools.count(1)
 CHUNK_SLICES = 2000
 DARK_SLICES = 6000  # Dark frames are counted in so many of the first slices, which last five minutes.
 # An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
@@ -92,9 +90,6 @@ class EpochEntries:
         self.digests = WindowDigests()
         # The end of the newest run of frames, as long as a slice, of which most are included. 0: there is none.
         self.full_until = 0
-        # Numbers that this process gives out once each: when this was made, last written, and each window last written.
-        self.first_stamp = self.last_stamp = next(_STAMPS)
-        self.window_stamps: dict[int, int] = {}
         self._pages = pages
         self._order = WindowOrder() if epoch.leap else None
         self._open: Table | None = np.zeros(0, SLICE)
@@ -473,7 +468,6 @@ class EpochEntries:
         within = np.flatnonzero(np.bincount(places // self.grid.slice_frames))
         self._written.update((within + self._place_of(number) * self.grid.window_slices).tolist())
         self._pages.wrote((self.epoch.number, number))
-        self.last_stamp = self.window_stamps[number] = next(_STAMPS)
 
     def settle(self) -> list[int]:
         """Recount the slices that were written. Returns them and those that grew, in order."""
