@@ -32,7 +32,17 @@ GROUPS = {
         "export",
         "audit",
     ),
-    "To run a beamline": ("init", "experiment", "cluster", "calibrate", "up", "node", "gateway", "pv"),
+    "To run a beamline": (
+        "init",
+        "experiment",
+        "cluster",
+        "calibrate",
+        "commission",
+        "up",
+        "node",
+        "gateway",
+        "pv",
+    ),
     "To test it": ("drill", "simulate"),
 }
 PYTHON_NAMES = {"try": "trial", "leave-out": "leave_out"}  # Where a command's name cannot be a module's.
