@@ -37,7 +37,6 @@ GROUPS = {
         "experiment",
         "cluster",
         "calibrate",
-        "commission",
         "up",
         "node",
         "gateway",
