@@ -7,6 +7,7 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
+from beamloop.api.commissioning.routes import add_commissioning_routes
 from beamloop.api.completeness import add_completeness_routes
 from beamloop.api.dashboard import add_dashboard
 from beamloop.api.display import add_display_routes, add_insight_routes
@@ -30,6 +31,7 @@ def make_app(services: Services, trials: Trials, live: LiveViewer) -> FastAPI:
     add_result_routes(routes, services)
     add_command_routes(routes, services)
     add_trial_routes(routes, services, trials)
+    add_commissioning_routes(routes, services)
     add_display_routes(routes, services)
     add_insight_routes(routes, services, live)
     add_live_routes(routes, live)

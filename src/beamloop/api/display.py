@@ -53,7 +53,8 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         knobs = {name: _finite(knob.limits) for name, knob in cluster.instrument.knobs.items()}
         manual = [name for name, knob in cluster.instrument.knobs.items() if knob.manual]
         tolerances = {name: knob.tolerance for name, knob in cluster.instrument.knobs.items()}
-        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances))
+        lags_s = {name: knob.declared_lag_s for name, knob in cluster.instrument.knobs.items()}
+        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances, lags_s))
 
     @routes.get("/cards", list[Card])
     async def cards(last: Count = 0, since: Count = 0, before: Before = None) -> Response:

@@ -52,6 +52,7 @@ class Instrument(msgspec.Struct, frozen=True):
     knobs: dict[str, tuple[float, float] | None]  # Each one's limits. None for a knob that takes a name.
     manual: list[str]  # The knobs that a person sets, and confirms.
     tolerances: dict[str, float] = {}
+    lags_s: dict[str, float] = {}
 
 
 class Sequel(msgspec.Struct, frozen=True):

@@ -25,6 +25,7 @@ from beamloop.control.members.protocol import hear_members
 from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger.advisor import Advisor
+from beamloop.ledger.commissioned_knobs import CommissionedKnobs
 from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.counting import lane_watch
 from beamloop.ledger.counting.epoch_entries import EpochEntries
@@ -199,6 +200,7 @@ class Ledger:
         )
         self._history = CatchUp(host, cluster, ledger_state, edge_log, high_water)
         self._moves = KeptMoves(host, cluster, ledger_state.judge.review.memory)
+        self._commissioned = CommissionedKnobs(host, cluster, ledger_state.judge.review.memory)
         self._tenure = tenure = LedgerLeader(
             host,
             store,
@@ -240,6 +242,7 @@ class Ledger:
             await stack.enter_async_context(host.listen(self._address, router))
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             await self._moves.restore()
+            await self._commissioned.restore()
             await self._keeper.restore(self._edge_log)
             edges = list(ledger_state.following.nodes.values())
             glimpsing = tasks.create_task(self._glimpses.follow_meanwhile(edges, self._edge_log))
@@ -254,6 +257,7 @@ class Ledger:
                 self._tenure.single_copies.run(),
                 self._keeper.run(self._frames_to_beat),
                 self._moves.run(self._store, lambda: self._tenure.active),
+                self._commissioned.run(self._store, lambda: self._tenure.active),
                 self._keep_folding(),
                 self._keep_hearing_published(),
                 self._keep_accepting_single_copies(),
@@ -401,6 +405,7 @@ class Ledger:
             conflicts
             and f"identity: {conflicts} records are of another frame than one with the same number.",
             *ledger_state.stray_alarms(),
+            *self._commissioned.alarms(),
             join.full and "memory: counting waits for this node's disk. Check the disk.",
             ledger_state.reports.lost
             and f"lost: {len(ledger_state.reports.lost)} counted batches are on no edge node.",

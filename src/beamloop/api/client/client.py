@@ -22,11 +22,14 @@ from beamloop.api.client.current_result import CurrentResult
 from beamloop.api.client.quality_client import merged, mtz_file, through_takeover
 from beamloop.api.client.transport import Transport, decoded
 from beamloop.api.client.trial_client import attend, end_trial, later_state
+from beamloop.api.commissioning import plan as planning
+from beamloop.api.documents import Instrument
 from beamloop.api.held import aged
 from beamloop.api.wording.completeness_wording import Worded
 from beamloop.api.wording.quality_wording import WordedMerge
 from beamloop.api.wording.wording import METRIC_NAMES, STOP_CAME_TOO_LATE
 from beamloop.config.api import DEFAULT_URL
+from beamloop.control.commissioned import Commissioning
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
@@ -413,6 +416,48 @@ class Client:
     def end_tune(self, tune: Trial) -> Trial:
         """End this tune where it is, and return its report."""
         return self._noted(end_trial(self._post_trial, tune.request))
+
+    def plan_commissioning(
+        self,
+        knob: str,
+        *,
+        to: Sequence[float | str] = (),
+        moves: int = planning.DEFAULT_MOVES,
+        stay_s: float = planning.DEFAULT_STAY_S,
+    ) -> planning.Plan:
+        """What `commission` would do, and its `seconds`. It moves nothing. Raises `InputError` if it cannot work.
+
+        The knob goes `to` one of these values and back, `moves` times. The default is 5% of its range to either side.
+        """
+        return planning.plan_for(knob, self.get("instrument", Instrument), self.current(), to, moves, stay_s)
+
+    def commission(
+        self, knob: str | planning.Plan, *, progress: Callable[[str], object] = lambda _: None
+    ) -> Commissioning:
+        """Measure a knob's upsets and lags, by the default plan or by this one. The site keeps the outcome.
+
+        Raises `Refused` if Stop, somebody else's move or a new series cuts it short. After any other exception, such
+        as that of Ctrl-C, the knob goes back first.
+        """
+        from beamloop.api.commissioning.procedure import Procedure  # Its statistics take a second to import.
+
+        plan = self.plan_commissioning(knob) if isinstance(knob, str) else knob
+        return self._keep_commissioning(Procedure(self, plan, progress).run())
+
+    def commissioned(self) -> dict[str, Commissioning]:
+        """What the site has measured, by knob."""
+        return self.get("commissioning", dict[str, Commissioning])
+
+    def forget_commissioning(self, knob: str) -> None:
+        """Give the knob its cautious wait again, as after a change of nozzle."""
+        self._keep_commissioning(Commissioning(knob, None))
+
+    def _keep_commissioning(self, record: Commissioning) -> Commissioning:
+        def post() -> Commissioning:
+            answer = self._transport.request("/api/v1/commissioning", msgspec.json.encode(record))
+            return decoded(answer, Commissioning)
+
+        return through_takeover(post, time.monotonic() + DECIDED_WITHIN_S)
 
     def _post_trial(self, path: str, body: object) -> Trial:
         # A trial would take its client for gone while that waited for an API process that hangs.

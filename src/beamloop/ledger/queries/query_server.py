@@ -34,6 +34,7 @@ from beamloop.ledger.queries.messages import (
     SummaryAnswer,
     SummaryQuery,
 )
+from beamloop.ledger.queries.slices import SlicesAnswer, SlicesQuery, slices_of
 from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.ledger.queries.summary import summary_of
 from beamloop.model.insights import LatestHit
@@ -68,6 +69,7 @@ class QueryServer:
         router.call(PlotsQuery, guarded(self._plots))
         router.call(SummaryQuery, guarded(self._summary))
         router.call(StayQuery, guarded(self._stay))
+        router.call(SlicesQuery, guarded(self._slices))
         router.call(LatestHitQuery, guarded(self._latest_hit))
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
@@ -157,6 +159,9 @@ class QueryServer:
         first_frame = epoch_entries.first_frame_of(query.first_slice)
         ring = self._join.rings.of(epoch_entries.epoch.run, first_frame, first_frame + stay.captured)
         return StayAnswer(replace(stay, ring=ring))
+
+    async def _slices(self, query: SlicesQuery, _: memoryview) -> SlicesAnswer:
+        return SlicesAnswer(slices_of(self._epoch_entries(query.epoch), query.first_slice))
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
         epoch_entries = self._epoch_entries(query.epoch, or_open=True)

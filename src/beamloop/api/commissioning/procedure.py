@@ -1,0 +1,195 @@
+"""Carries out a `Plan` with ordinary commands, so that Stop or anybody else's move ends it.
+
+A move there and back changes nothing. So whatever the hit rate does after it, before it is back at its level, is an
+upset. After n such moves, the next one's upset is longer than all of theirs with a chance of at most 1 / (n + 1).
+journal/commissioning.md has the reasons.
+"""
+
+import random
+import statistics
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from beamloop.api.commissioning.plan import STEPS, Plan, Value, shown
+from beamloop.api.commissioning.step_lag import LEAST_FACTOR, Stay, late_s
+from beamloop.api.commissioning.weak_upsets import mean_upset_s
+from beamloop.control.commissioned import Commissioning
+from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.ledger.queries.slices import Slices
+from beamloop.verdicts.commissioning import LOOKED_AT_SHARE, UpsetLength, upset_length_s
+
+if TYPE_CHECKING:
+    from beamloop.api.client.client import Client
+
+POLL_S = 0.2
+SILENT_S = 30.0  # Without a new slice.
+GROWING_SLICES = 3  # The newest may not be counted in full yet.
+LONGER_STAYS = (1, 2, 4)  # A stay is drawn out so while the hit rate has not come back.
+WEAKEST_SIGHT = 2.0  # Moves that could not have shown an upset by this factor prove nothing.
+FIRST_LOOK_MOVES = 15  # That is judged after so many already, to save beam time.
+LAG_SLACK_S = 0.15
+_LAG_WARNINGS = "readback: The gateway took", "counter: Frames are saved before"
+
+
+class Procedure:
+    def __init__(self, client: "Client", plan: Plan, progress: Callable[[str], object]) -> None:
+        self._client, self._plan, self._progress = client, plan, progress
+        self._decisions = client.count_decisions()  # So that a Stop between two moves holds against the next.
+        self._epoch = client.current().epoch
+        self._slice_s = self._slices(0).slice_s
+        self._may_be_away = False
+        self._stays_from: dict[Value, list[Stay]] = {away: [] for away in plan.away}  # After idle moves.
+        self._lag_warnings: dict[str, str] = {}  # The newest of each kind.
+
+    def run(self) -> Commissioning:
+        """Raises `Refused` or `Unreachable` if it is cut short. The knob goes back, except after `Refused`."""
+        try:
+            steps = self._make_steps()
+            upsets = self._make_idle_moves(steps[-1].after(len(steps[-1].hits) // 4))
+        except BaseException as error:
+            if self._may_be_away and not isinstance(error, Refused):
+                with suppress(BeamloopError):
+                    self._client.wait_for_move(self._client.retry())  # The last move may be under way.
+                    self._move(self._plan.home)
+            raise
+        return self._outcome(late_s(steps, self._slice_s), upsets)
+
+    def _make_steps(self) -> list[Stay]:
+        plan = self._plan
+        self._progress("Watching the jet.")
+        stays = [self._watch(2 * plan.stay_s, first=self._slices(0).total)]
+        for step in range(STEPS):
+            self._progress(f"Step {step + 1} of {STEPS}, to time the lags.")
+            self._move(plan.home if step % 2 else plan.away[0])
+            self._find_epoch()
+            stays.append(self._watch(2 * plan.stay_s))
+        return stays
+
+    def _make_idle_moves(self, before: Stay) -> list[UpsetLength]:
+        """It ends early at an upset whose end it has not seen, or if the jet is too unsteady to show one."""
+        plan, upsets = self._plan, list[UpsetLength]()
+        for number in range(1, plan.moves + 1):
+            longest_s = max((upset.seconds for upset in upsets), default=0.0)
+            self._progress(f"Move {number} of {plan.moves}. The longest upset so far took {longest_s:.1f} s.")
+            began_s = time.monotonic()
+            self._move(away := random.choice(plan.away))  # So that it comes back from both sides.
+            self._move(plan.home)
+            gap_s = time.monotonic() - began_s
+            self._find_epoch()
+            for factor in LONGER_STAYS:
+                after = self._watch(factor * plan.stay_s)
+                upset = upset_length_s(before, after, self._slice_s, gap_s)
+                # One that fills most of the time that was looked at may have gone on beyond it.
+                if has_ended := upset.seconds <= LOOKED_AT_SHARE**2 * factor * plan.stay_s:
+                    break
+            upsets.append(upset if has_ended else upset._replace(seconds=np.inf))
+            self._stays_from[away].append(after)
+            if not has_ended or (number == FIRST_LOOK_MOVES and _sight(upsets) > WEAKEST_SIGHT):
+                break
+            before = after.after(round(upset.seconds / self._slice_s))
+        return upsets
+
+    def _move(self, value: Value) -> None:
+        self._may_be_away = True
+        reply = self._client.prepare_move({self._plan.knob: value}, None, self._decisions)()
+        self._client.wait_for_move(reply)
+        self._may_be_away = value != self._plan.home
+
+    def _find_epoch(self) -> None:
+        """The steady one that follows the last move."""
+        with closing(self._client.follow(timeout_s=SILENT_S)) as results:
+            if (result := next(results, None)) is None:
+                raise Unreachable(
+                    f"No result has shown the move within {SILENT_S:g} s. See `beamloop status`."
+                )
+        self._epoch = result.epoch
+
+    def _slices(self, first: int) -> Slices:
+        return self._client.get(f"epochs/{self._epoch}/slices?first={first}", Slices)
+
+    def _watch(self, seconds: float, first: int = 0) -> Stay:
+        wanted, had, deadline_s = round(seconds / self._slice_s), -1, time.monotonic() + SILENT_S
+        while time.monotonic() < deadline_s:
+            with suppress(Unreachable):
+                slices = self._slices(first)
+                if len(slices.hits) >= wanted + GROWING_SLICES:
+                    self._note_warnings()
+                    return Stay(np.array(slices.hits[:wanted]), np.array(slices.frames[:wanted]))
+                if slices.closed:
+                    raise Refused(
+                        f"Epoch {self._epoch} has ended early, so nothing was measured. Commissioning needs one "
+                        "series of the detector throughout, and nobody else may steer meanwhile."
+                    )
+                if slices.total > had:
+                    had, deadline_s = slices.total, time.monotonic() + SILENT_S
+            time.sleep(POLL_S)
+        raise Unreachable(f"No frames have been counted for {SILENT_S:g} s. See `beamloop status`.")
+
+    def _note_warnings(self) -> None:
+        warnings = self._client.epoch(self._epoch).warnings
+        self._lag_warnings |= {
+            start: warning for start in _LAG_WARNINGS for warning in warnings if warning.startswith(start)
+        }
+
+    def _outcome(self, lateness_s: float | None, upsets: list[UpsetLength]) -> Commissioning:
+        plan, by_side, sight = self._plan, list(self._stays_from.values()), _sight(upsets)
+        groups = [*by_side, [stay for stays in by_side for stay in stays]]
+        mean_s = max(mean_upset_s(stays, self._slice_s) for stays in groups)
+        longest_s = max(mean_s, *(upset.seconds for upset in upsets))
+        holds = longest_s < np.inf and sight <= WEAKEST_SIGHT
+        lag_s = None if lateness_s is None else plan.lag_s + lateness_s
+        report = [*_on_upsets(plan, upsets, longest_s), _on_lag(plan, lateness_s)]
+        report += self._lag_warnings.values() or [
+            "Neither the readback nor the counter was seen to lag more than is declared. That check cannot see a "
+            "motor record's readback, nor a counter that lags by less than a frame takes to be saved."
+        ]
+        upset_s = longest_s if holds else None
+        return Commissioning(plan.knob, upset_s, len(upsets), plan.lag_s, lag_s, tuple(report), self._epoch)
+
+
+def _sight(upsets: list[UpsetLength]) -> float:
+    """The smallest factor by which one move's upset would usually have been found."""
+    return statistics.median(upset.least_seen for upset in upsets)
+
+
+def _on_upsets(plan: Plan, upsets: list[UpsetLength], longest_s: float) -> list[str]:
+    sight, cautious = _sight(upsets), f"Verdicts on {plan.knob} keep the cautious wait."
+    if sight > WEAKEST_SIGHT:
+        return [
+            f"The jet is too unsteady, or has too few hits, to show a twofold upset. {cautious} "
+            "Try again with more hits, or on a calmer jet."
+        ]
+    if longest_s == np.inf:
+        return [
+            f"After move {len(upsets)}, the hit rate did not come back to its level within a stay of "
+            f"{LONGER_STAYS[-1] * plan.stay_s:g} s. The jet may have changed by itself, the knob may have backlash, "
+            f"or its upsets may be that long. {cautious} Try again with longer stays."
+        ]
+    found = f"The longest upset in {len(upsets)} moves took {longest_s:.1f} s."
+    return [
+        found if longest_s else f"None of {len(upsets)} moves upset the jet.",
+        f"Verdicts on {plan.knob} now wait for {longest_s:.1f} s, unless it has an `upset_s` or a kind that says "
+        f"otherwise. A like move upsets the jet for longer with a chance of at most 1 in {len(upsets) + 1}, which "
+        "counts within their 5%.",
+        f"It could not see a rare upset by less than a factor of {sight:.2f}, one that leaves the hit rate alone, or "
+        f"those of moves beyond {' and '.join(map(shown, plan.away))}. Measure again after a change of nozzle, "
+        "flow or medium.",
+    ]
+
+
+def _on_lag(plan: Plan, lateness_s: float | None) -> str:
+    if lateness_s is None:
+        return (
+            f"It could not see the sample's lag: the steps to {shown(plan.away[0])} did not each change the hit "
+            f"rate by a factor of {LEAST_FACTOR:g} within {plan.stay_s:g} s. Go further, or stay longer."
+        )
+    if lateness_s <= LAG_SLACK_S:
+        return f"Each step had reached the beam when its epoch began, so `lag_s = {plan.lag_s:g}` is long enough."
+    return (
+        f"Steps reached the beam {lateness_s:.1f} s after their epochs began, so frames of the old setting count "
+        f"under the new one. Give {plan.knob} `lag_s = {plan.lag_s + lateness_s:.1f}` or more, and measure again."
+    )

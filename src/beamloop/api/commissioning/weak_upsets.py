@@ -1,0 +1,32 @@
+"""Finds an upset that is too weak to show after any one move, but comes with most of them. Pure.
+
+A verdict on a change of 20% would take such an upset for the change, so the wait must cover it too.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from beamloop.api.commissioning.step_lag import Stay
+
+WINDOW_S = 0.4
+REFERENCE_SHARE = 0.25  # Of each stay: its end gives the level.
+FEWEST_STAYS = 8
+SURE_DEVIATIONS = 4.0  # Some dozen windows are tried, and a chance finding lengthens every verdict.
+GOES_ON_DEVIATIONS = 2.0  # A fading upset is followed down to this.
+
+
+def mean_upset_s(stays: Sequence[Stay], slice_s: float) -> float:
+    """For how long the mean hit rate of these stays differs from that at their ends. 0 if it never clearly does."""
+    if len(stays) < FEWEST_STAYS:
+        return 0.0
+    length, width = min(len(stay.hits) for stay in stays), max(round(WINDOW_S / slice_s), 1)
+    hits, frames = (np.array([stay[part][:length] for stay in stays], float) for part in range(2))
+    edges = np.arange(0, round(length * (1 - REFERENCE_SHARE)) + 1, width)
+    rates = np.add.reduceat(hits, edges, axis=1) / np.maximum(np.add.reduceat(frames, edges, axis=1), 1)
+    shifts = (rates[:, :-1] - rates[:, -1:]) / np.maximum(rates.mean(axis=1, keepdims=True), 1e-9)
+    deviations = shifts.mean(axis=0) * np.sqrt(len(stays)) / np.maximum(shifts.std(axis=0, ddof=1), 1e-9)
+    if not len(sure := np.flatnonzero(abs(deviations) > SURE_DEVIATIONS)):
+        return 0.0
+    goes_on = deviations[sure[-1] :] * np.sign(deviations[sure[-1]]) > GOES_ON_DEVIATIONS
+    return round(float(sure[-1] + np.r_[goes_on, False].argmin()) * width * slice_s, 2)

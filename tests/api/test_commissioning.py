@@ -1,0 +1,149 @@
+"""Commissioning, against a jet whose upsets and lag are known, and the keeping of its outcome."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import beamloop
+from beamloop.api.commissioning.plan import plan_for
+from beamloop.api.commissioning.procedure import Procedure
+from beamloop.api.documents import Instrument
+from beamloop.control.commissioned import Commissioning
+from beamloop.errors import InputError, Refused
+from beamloop.ledger.queries.slices import Slices
+from tests.api.hutch import Hutch
+from tests.api.support import make_result
+
+SLICE_S, FRAMES_A_SLICE = 0.1, 1000
+INSTRUMENT = Instrument(
+    10_000, {"jet_um": (-100.0, 100.0), "nozzle_um": (1.0, 9.0), "well": None}, ["nozzle_um"], {"jet_um": 0.1}
+)
+CURRENT = make_result(1, 0, setting={"jet_um": 0.0, "nozzle_um": 5.0, "well": "A1"})
+
+
+class Jet:
+    """In place of a client. Away from 0, the hit rate is `factor` times higher. Each stay is there at once."""
+
+    def __init__(self, upset_s=lambda move: 0.0, late_s=0.0, factor=2.0, hit_rate=0.2, depth=0.4):
+        self._depth = depth
+        self.positions, self.warnings, self.fails_at = [0.0], (), {}
+        self._upset_s, self._late_s, self._factor, self._hit_rate = upset_s, late_s, factor, hit_rate
+        self._random, self._hits = np.random.default_rng(5), {}
+
+    def count_decisions(self):
+        return 7
+
+    def current(self):
+        return SimpleNamespace(epoch=len(self.positions) - 1, warnings=self.warnings)
+
+    def epoch(self, _):
+        return self.current()
+
+    def follow(self, timeout_s):
+        yield self.current()
+
+    def prepare_move(self, targets, epoch, decisions):
+        assert decisions == 7
+        return lambda: self.positions.append(targets["jet_um"])
+
+    def wait_for_move(self, _):
+        if error := self.fails_at.pop(len(self.positions), None):
+            raise error
+
+    def retry(self):
+        pass
+
+    def get(self, path, _):
+        number, first = int(path.split("/")[1]), int(path.partition("=")[2])
+        hits = self._hits.setdefault(number, self._stay(number))[first:].tolist()
+        return Slices(SLICE_S, hits, [FRAMES_A_SLICE] * len(hits), 0, False)
+
+    def _stay(self, number):
+        times_s = np.arange(170) * SLICE_S
+        old, new = (self._factor if self.positions[each] else 1.0 for each in (max(number - 1, 0), number))
+        is_step = number <= 4
+        level = np.where(times_s < self._late_s * is_step - 0.01, old, new)
+        upset = np.where(
+            times_s < (0 if is_step else self._upset_s(number // 2 - 2)) - 0.01, self._depth, 1.0
+        )
+        return self._random.binomial(FRAMES_A_SLICE, self._hit_rate * level * upset)
+
+
+def commission(jet):
+    return Procedure(jet, plan_for("jet_um", INSTRUMENT, CURRENT, (), 39, 4.0), lambda _: None).run()
+
+
+def test_it_finds_the_longest_upset_and_the_lag_and_comes_back_from_both_sides():
+    jet = Jet(upset_s=lambda move: {7: 1.6, 20: 0.7}.get(move, 0.0), late_s=0.8)
+    jet.warnings = ("counter: Frames are saved before the counter has counted them.",)
+    outcome = commission(jet)
+    assert outcome.holds and outcome.moves == 39
+    assert 1.6 <= outcome.upset_s <= 2.0 and 0.8 <= outcome.lag_s <= 1.0
+    assert set(jet.positions) == {-10.0, 0.0, 10.0} and jet.positions[-1] == 0
+    assert "1 in 40" in " ".join(outcome.report) and jet.warnings[0] in outcome.report
+
+
+def test_an_upset_that_is_too_weak_for_one_move_is_found_in_the_mean_of_all():
+    outcome = commission(Jet(upset_s=lambda move: 1.2, depth=0.9))
+    assert outcome.holds and 1.2 <= outcome.upset_s <= 2.0
+
+
+def test_an_upset_that_outlasts_the_stay_is_watched_to_its_end_and_an_unseen_lag_is_named():
+    outcome = commission(Jet(upset_s=lambda move: 5.0 * (move == 3), factor=1.0))
+    assert outcome.holds and 5.0 <= outcome.upset_s <= 6.5
+    assert outcome.lag_s is None and "could not see the sample's lag" in " ".join(outcome.report)
+
+
+@pytest.mark.parametrize(
+    ("jet", "words"),
+    [
+        (lambda: Jet(upset_s=lambda move: 60.0 * (move == 2)), "did not come back"),
+        (lambda: Jet(hit_rate=0.0005), "too few hits"),
+    ],
+)
+def test_there_is_no_bound_if_an_upset_may_have_been_missed(jet, words):
+    outcome = commission(jet())
+    assert not outcome.holds and outcome.upset_s is None and words in outcome.report[0]
+
+
+def test_ctrl_c_takes_the_knob_back_but_after_a_stop_nothing_moves():
+    (jet := Jet()).fails_at = {2: KeyboardInterrupt()}
+    with pytest.raises(KeyboardInterrupt):
+        commission(jet)
+    assert jet.positions == [0.0, 10.0, 0.0]
+    (jet := Jet()).fails_at = {2: Refused("It was stopped.")}
+    with pytest.raises(Refused):
+        commission(jet)
+    assert jet.positions == [0.0, 10.0]
+
+
+@pytest.mark.parametrize(
+    ("knob", "to", "moves", "words"),
+    [
+        ("lens", (), 59, "no knob"),
+        ("nozzle_um", (), 59, "A person sets"),
+        ("well", (), 59, "takes a name"),
+        ("jet_um", ("101",), 59, "from -100 to 100"),
+        ("jet_um", ("nan",), 59, "from -100 to 100"),
+        ("jet_um", ("far",), 59, "from -100 to 100"),
+        ("jet_um", (0.05,), 59, "already"),
+        ("jet_um", (), 38, "39 to"),
+    ],
+)
+def test_a_plan_that_cannot_work_is_refused_before_anything_moves(knob, to, moves, words):
+    with pytest.raises(InputError, match=words):
+        plan_for(knob, INSTRUMENT, CURRENT, to, moves, 8.0)
+
+
+def test_the_cluster_keeps_an_outcome_until_it_is_forgotten(tmp_path):
+    with Hutch(tmp_path) as hutch, beamloop.connect(hutch.urls) as client:
+        hutch.settled()
+        kept = client._keep_commissioning(Commissioning("dilution", 0.7, 59))
+        assert client.commissioned() == {"dilution": kept} and kept.holds
+        for wrong in (replace(kept, moves=5), replace(kept, knob="lens")):
+            with pytest.raises(InputError):
+                client._keep_commissioning(wrong)
+        client.forget_commissioning("dilution")
+        assert not client.commissioned()["dilution"].holds
