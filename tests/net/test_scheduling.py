@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from beamloop.net.scheduling import thread_times_s, time_asleep
+from beamloop.net.scheduling import device_time_s, thread_times_s, waiting_for_device
 
 
 def compute_for(seconds):
@@ -13,10 +13,11 @@ def compute_for(seconds):
         pass
 
 
-def test_sleeping_counts_and_computing_does_not():
-    assert time_asleep(time.sleep, 0.05) > 0.04
+def test_only_sleeping_in_a_marked_call_counts():
+    assert device_time_s(waiting_for_device()(time.sleep), 0.05) > 0.04
+    assert device_time_s(time.sleep, 0.05) == 0
     began = time.monotonic()
-    assert time_asleep(compute_for, 0.05) < time.monotonic() - began - 0.04
+    assert device_time_s(waiting_for_device()(compute_for), 0.05) < time.monotonic() - began - 0.04
 
 
 def test_a_thread_that_ends_leaves_no_file_open():

@@ -17,6 +17,7 @@ import numpy as np
 from beamloop.config.file import sync_path
 from beamloop.net import compiled
 from beamloop.net.devices import device_of, file_system_of
+from beamloop.net.scheduling import waiting_for_device
 from beamloop.net.wire import Buffer, as_bytes, split
 
 PAGE_BYTES = 4096
@@ -105,7 +106,8 @@ class FolderDisk:
         self._prepare()
         if name in self._unsynced:
             try:
-                os.fdatasync(self._unsynced[name])
+                with waiting_for_device():
+                    os.fdatasync(self._unsynced[name])
             finally:
                 self._close(name)
         else:
@@ -169,7 +171,9 @@ class FolderDisk:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
             while size_bytes := min(sum(map(len, pieces)) // PAGE_BYTES * PAGE_BYTES, len(buffer)):
                 step = [np.frombuffer(piece, np.uint8) for piece in split(pieces, size_bytes)[0]]
-                written = os.write(descriptor, np.concatenate(step, out=buffer[:size_bytes]).data)
+                np.concatenate(step, out=buffer[:size_bytes])
+                with waiting_for_device():
+                    written = os.write(descriptor, buffer[:size_bytes].data)
                 pieces = split(pieces, written)[1]
         except OSError as error:
             if error.errno != errno.EINVAL:  # It is not offered here, or needs a larger alignment.

@@ -23,7 +23,7 @@ from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
-from beamloop.net.scheduling import thread_times_s, time_asleep
+from beamloop.net.scheduling import device_time_s, thread_times_s
 from beamloop.net.transport.bulk import open_bulk
 from beamloop.net.transport.channel import Channel, TlsChannel
 from beamloop.net.transport.sockets import (
@@ -95,7 +95,7 @@ class RealHost:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 
     async def time_device(self, function: Callable[..., object], *arguments: Any) -> float:
-        return await self.offload(time_asleep, function, *arguments)
+        return await self.offload(device_time_s, function, *arguments)
 
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.wrap_future(compute(function, *arguments))

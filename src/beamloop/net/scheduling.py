@@ -5,8 +5,8 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 _pread = ctypes.PyDLL(None).pread  # It keeps the GIL, which would take far longer to win back.
@@ -14,11 +14,12 @@ _pread.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
 
 
 class _OwnStatistics(threading.local):
-    """The calling thread's file of statistics. It is closed when the thread ends."""
+    """Those of the calling thread. Their file is closed when the thread ends."""
 
     def __init__(self) -> None:
         self.text = ctypes.create_string_buffer(96)
         self.descriptor = -1
+        self.device_s = 0.0  # How long it has waited for devices in all.
         with suppress(OSError):  # Some sandboxes lack it.
             self.descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
             weakref.finalize(self.text, os.close, self.descriptor)
@@ -33,8 +34,18 @@ def thread_times_s() -> tuple[float, float]:
     return time.thread_time(), int(_own.text.value.split()[1]) / 1e9 if has_text else 0.0
 
 
-def time_asleep(function: Callable[..., object], *arguments: Any) -> float:
-    """Call it, and return for how long it neither ran nor waited for a core."""
+@contextmanager
+def waiting_for_device() -> Iterator[None]:
+    """Marks a system call that waits for a disk. The time counts, except while the thread runs or waits for a core."""
     began_s = time.monotonic() - sum(thread_times_s())
+    try:
+        yield
+    finally:
+        _own.device_s += max(time.monotonic() - sum(thread_times_s()) - began_s, 0.0)
+
+
+def device_time_s(function: Callable[..., object], *arguments: Any) -> float:
+    """Call it, and return for how long it was `waiting_for_device`."""
+    before_s = _own.device_s
     function(*arguments)
-    return max(time.monotonic() - sum(thread_times_s()) - began_s, 0.0)
+    return _own.device_s - before_s

@@ -13,6 +13,7 @@ from pathlib import Path
 from random import Random
 
 from beamloop.net.disk import PAGE_BYTES, FolderDisk
+from beamloop.net.scheduling import waiting_for_device
 from beamloop.net.wire import Buffer
 from beamloop.sim.launch.conditions import Conditions
 
@@ -78,7 +79,8 @@ class FaultyDisk(FolderDisk):
 
     def _wait_for_sync(self) -> None:
         if sync_ms := self._conditions().sync_ms:
-            time.sleep(sync_ms / 1000)
+            with waiting_for_device():
+                time.sleep(sync_ms / 1000)
         if self._conditions().disk_error:
             raise OSError(errno.EIO, os.strerror(errno.EIO))
 
