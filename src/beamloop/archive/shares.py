@@ -7,7 +7,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
 from beamloop.storage.streams import of_streams, writer_place
 
-MAX_FETCH_BYTES = 4 << 20
+MAX_FETCH_BYTES = 16 << 20  # Each fetch costs both nodes many turns at the GIL, whatever its size.
 FETCHES_A_WINDOW = 4
 WINDOWS_CLAIMED = (
     4  # More would keep two nodes pulling the same batches long after their shares have changed.
