@@ -5,7 +5,9 @@ Every process notes when each block passes a point, by the clock that all proces
 
 import asyncio
 import os
+import threading
 import time
+from collections import deque
 from enum import IntEnum
 from pathlib import Path
 
@@ -30,6 +32,7 @@ class Point(IntEnum):
 
 # What a block waits for before each point, and then before its lane hears.
 WAITS = "a thread", "reducing", "the node", "one disk", "the second", "the answer"
+WRITTEN_WITHIN_S = 0.2
 LIMIT_NOTE = -1  # In place of a frame number. A node's `Limit` then stands in place of the point.
 
 
@@ -37,12 +40,22 @@ class Trace:
     """One process's file of frame numbers, points and times. Any thread may add to it."""
 
     def __init__(self, folder, block_frames):
-        self._file = (folder / f"{os.getpid()}.trace").open("ab", buffering=0)
+        self._path, self._notes = folder / f"{os.getpid()}.trace", deque()
+        threading.Thread(target=self._write_forever, daemon=True).start()
         self._block_frames = block_frames
 
     def note(self, point, frames):
-        firsts = frames[frames % self._block_frames == 0]
-        self._file.write(np.column_stack(np.broadcast_arrays(firsts, float(point), time.monotonic())))
+        now = time.monotonic()
+        self._notes.extend((frame, point, now) for frame in frames.tolist() if not frame % self._block_frames)
+
+    def _write_forever(self):
+        """Writing each note at once would cost the event loop a turn at the GIL."""
+        with self._path.open("ab", buffering=0) as file:
+            while True:
+                time.sleep(WRITTEN_WITHIN_S)
+                file.write(
+                    np.array([self._notes.popleft() for _ in range(len(self._notes))], float).tobytes()
+                )
 
     def follow_reducers(self, *kinds):
         def noting(reduce):
@@ -79,7 +92,7 @@ class Trace:
                 tasks.create_task(run(copies))
                 while True:
                     await asyncio.sleep(0.05)
-                    self._file.write(np.array([LIMIT_NOTE, copies.capacity.limit.value, time.monotonic()]))
+                    self._notes.append((LIMIT_NOTE, copies.capacity.limit.value, time.monotonic()))
 
         run, SecondCopies.run = SecondCopies.run, noting_limits
         append, Log.append = Log.append, noted_append
