@@ -37,6 +37,7 @@ GROUPS = {
         "experiment",
         "cluster",
         "calibrate",
+        "commission",
         "up",
         "node",
         "gateway",
