@@ -90,7 +90,8 @@ class Procedure:
             self._stays_from[away].append(after)
             if not has_ended or (number == FIRST_LOOK_MOVES and _sight(upsets) > WEAKEST_SIGHT):
                 break
-            before = after.after(round(upset.seconds / self._slice_s))
+            # An upset that was too weak to be found must not pass for the jet's own noise.
+            before = after.after(round(max(upset.seconds, plan.stay_s / 4) / self._slice_s))
         return upsets
 
     def _move(self, value: Value) -> None:
