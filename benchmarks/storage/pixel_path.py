@@ -343,9 +343,8 @@ def placed(node, options):
 def main(options):
     with tempfile.TemporaryDirectory(dir=options.data) as name:
         folder, addresses = Path(name), free_addresses()
-        threads = max((options.cores or len(options.all_cores) // options.edges) // options.lanes_per_edge, 1)
         counts = {"edge": options.edges * options.logs, "archive": options.archives * options.archive_logs}
-        nodes = [placed(it, options) for it in local_nodes(counts, addresses, threads=threads)]
+        nodes = [placed(it, options) for it in local_nodes(counts, addresses, threads=options.threads)]
         cluster_file = write_site(
             folder, Secrets(script_for(options)), nodes, next(addresses), credentials="keys"
         )
@@ -358,7 +357,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     defaults = {"side": 2048, "hits": 0.6, "seconds": 10.0, "hits-per-s": 0.0, "cores": 0, "disk-gib": 6.0}
     defaults |= {"edges": 2, "lanes-per-edge": 2, "archives": 2, "blocks-in-flight": 24}
-    defaults |= {"warm-up-s": 6.0, "logs": 1, "archive-logs": 1}
+    defaults |= {"warm-up-s": 6.0, "logs": 1, "archive-logs": 1, "threads": 0}
     for option, default in {
         **defaults,
         "seed": random.randrange(10**9),

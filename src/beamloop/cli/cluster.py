@@ -26,7 +26,7 @@ def add(
     cluster_file: ClusterFile = _USUAL,
     machine: Annotated[str | None, typer.Option(help="Where `up` starts it, if not on HOST.")] = None,
     rack: Annotated[str | None, typer.Option(help="Nodes that fail together.")] = None,
-    threads: Annotated[int, typer.Option(min=1, help="Edge: blocks reduced at once.")] = 2,
+    threads: Annotated[int, typer.Option(min=0, help="Edge: blocks reduced at once. 0: one a core.")] = 0,
     disk_gib: Annotated[float | None, typer.Option(help="The most that it may store.")] = None,
     wait: Wait = True,
 ) -> None:

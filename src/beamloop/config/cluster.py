@@ -35,7 +35,7 @@ class Node(Section, frozen=True):
     # racks, so there is no default. Name them if machines share power or a switch. See journal/two-copy-log.md.
     rack: str | None = None
     slots: Annotated[int, Meta(ge=1)] = 1  # Worker: hits indexed at once.
-    threads: Annotated[int, Meta(ge=1)] = 2  # Edge: frames reduced at once.
+    threads: Annotated[int, Meta(ge=0)] = 0  # Edge: blocks reduced at once. 0: one for each core.
     disk_gib: Positive | None = None  # Edge and archive: the most that it may store.
 
     def __post_init__(self) -> None:

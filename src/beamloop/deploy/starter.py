@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
-from msgspec.structs import replace
 
 from beamloop.config.api import DEFAULT_PORT
 from beamloop.config.cluster import Node, Role
@@ -14,7 +13,6 @@ from beamloop.deploy.layout import WORKERS_PER_BROKER
 
 LOOPBACK = "127.0.0.1"
 FIRST_PORT = 7400
-EDGE_THREADS = 8  # For a node with a machine of its own.
 
 _HEAD = """\
 # One file for both sites. Copy this folder to every machine as `beamloop init` said, and run `beamloop up` there.
@@ -93,8 +91,6 @@ def starter_file(
         for role, (hosts, count) in places.items()
         for number, host in zip(range(count), itertools.cycle(hosts))
     ]
-    if machines.edge:
-        nodes = [replace(node, threads=EDGE_THREADS) if node.role == "edge" else node for node in nodes]
     nodes += [
         Node(f"worker{number}", "worker", machine=host, slots=slots)
         for number, host in enumerate(machines.worker or centres)
