@@ -9,14 +9,15 @@ from msgspec.structs import replace
 
 from beamloop.config.members import OLD_EPOCHS_FORMAT
 from beamloop.control import epoch_map, steering
-from beamloop.control.agent import agent_leader, packing
+from beamloop.control.agent import agent_leader, corrections, packing
 from beamloop.control.agent.counter.forgotten_series import EPOCHS_A_LOOK, gaps_from, gaps_in
 from beamloop.control.epoch_map import EpochMap, epoch_key, map_writes, revision_writes
 from beamloop.control.epoch_pages import EPOCHS_A_PAGE
 from beamloop.control.log import control_log
 from beamloop.control.log.contents import FOLLOWS_KEY, ControlLogContents, Entry, NeedsWholeLog
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.indexing import Indexing, Revision
+from beamloop.model.indexing import Indexing, Reindex, Revision
+from beamloop.sim.seeded.standins import CELL
 from tests.control.bench import Bench
 
 
@@ -151,6 +152,22 @@ def test_an_old_duplicate_never_applies_twice_whatever_is_restarted_or_lost(shor
         numbers = range(len(fresh.epochs))
         entries = await bench.store.read(keys=epoch_map.keys_of_epochs(numbers))
         assert epoch_map.epochs_among(entries, numbers) == fresh.epochs
+
+    bench.run(story)
+
+
+def test_packed_epochs_are_indexed_again_up_to_a_limit_for_one_command(short_memory, monkeypatch):
+    monkeypatch.setattr(corrections, "MAX_EPOCHS", 50)
+    bench = Bench(lane=False, recorded=True)
+
+    async def story():
+        await take_many_steps(bench)
+        assert "at most 50" in (await bench.send(reindex=Reindex(cell=CELL.text()))).reason
+        await bench.change(reindex=Reindex(cell=CELL.text(), epochs=(3, 110)))
+        (fresh := EpochMap()).apply(await bench.store.scan(epoch_map.PREFIX), None)
+        for known in (fresh, bench.map):
+            assert known.epochs.packed > 3 and known.epochs[3].cell == CELL.text()
+            assert [epoch.number for epoch in known.epochs if epoch.indexing.version] == [3, 110]
 
     bench.run(story)
 

@@ -6,6 +6,7 @@ costs about 40 bytes, in the store and in each reader, and nobody's start or tak
 journal/packed-history.md compares this with dropping them from the store.
 """
 
+import math
 import operator
 from bisect import bisect_right
 from collections import OrderedDict
@@ -75,13 +76,14 @@ class _ByNumber(Sequence[Epoch]):
 
 
 class EpochList(_ByNumber):
-    """`epochs[n].number == n`. Going through all of them takes about a second for each 100,000."""
+    """`epochs[n].number == n`. Going through all of them takes seconds in a long experiment."""
 
     def __init__(self, decode_page: Callable[[int, Page], list[Epoch]]) -> None:
         self.pages: list[Page] = []
         self.recent: list[Epoch] = []  # Those after the pages.
         self.out_of_turn: dict[int, Place] = {}  # By number.
         self._decode_page = decode_page
+        self._most_decoded: float = DECODED_PAGES
         self._decoded = OrderedDict[int, list[Epoch]]()
 
     @property
@@ -91,6 +93,13 @@ class EpochList(_ByNumber):
 
     def __len__(self) -> int:
         return self.packed + len(self.recent)
+
+    def __iter__(self) -> Iterator[Epoch]:
+        first = 0
+        while first < self.packed:  # More may be packed while the caller awaits.
+            yield from self._epochs_of(first // EPOCHS_A_PAGE)
+            first += EPOCHS_A_PAGE
+        yield from list(self.recent)
 
     def __setitem__(self, number: int, epoch: Epoch) -> None:
         if number < self.packed:
@@ -110,6 +119,18 @@ class EpochList(_ByNumber):
         self.out_of_turn |= page.out_of_turn
         were_open = [epoch.number for epoch in replaced if epoch.end_frame is None]
         return [*were_open, *range(first + len(replaced), self.packed)]
+
+    def decode_all(self) -> Iterator[None]:
+        """Decodes one page at each step, and keeps them all until `release`. Going through the epochs is then quick."""
+        self._most_decoded = math.inf
+        for page in range(len(self.pages)):
+            if page not in self._decoded:
+                self._epochs_of(page)
+                yield
+
+    def release(self) -> None:
+        self._most_decoded = DECODED_PAGES
+        self._decoded.clear()
 
     def decode_again(self) -> None:
         """What a page decodes to has changed."""
@@ -161,13 +182,15 @@ class EpochList(_ByNumber):
     def _at(self, index: int) -> Epoch:
         if index >= self.packed:
             return self.recent[index - self.packed]
-        page, offset = divmod(index, EPOCHS_A_PAGE)
+        return self._epochs_of(index // EPOCHS_A_PAGE)[index % EPOCHS_A_PAGE]
+
+    def _epochs_of(self, page: int) -> list[Epoch]:
         if page not in self._decoded:
             self._decoded[page] = self._decode_page(page, self.pages[page])
-            if len(self._decoded) > DECODED_PAGES:
+            if len(self._decoded) > self._most_decoded:
                 self._decoded.popitem(last=False)
         self._decoded.move_to_end(page)
-        return self._decoded[page][offset]
+        return self._decoded[page]
 
 
 class ChangedEpochs(_ByNumber):

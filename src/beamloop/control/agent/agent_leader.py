@@ -6,6 +6,7 @@ motor does not hold up the watermark.
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import closing, suppress
@@ -56,6 +57,7 @@ BEAT_S = 0.025
 UNCOUNTED_BEAT_S = 5.0  # While only the knobs answer. It shows a hold that they are still watched.
 SETTLING_POLL_S = 0.005
 MAX_WAITING_COMMANDS = 64  # Beyond it, commands are refused.
+DECODED_FOR_S = 10.0  # After a reindex has arrived. Its retries find the old epochs still decoded.
 COMMAND_WAIT_S = 1.0  # A command that has waited this long for its turn is dropped undecided.
 
 
@@ -157,6 +159,7 @@ class AgentLeader:
         self._devices = devices
         self._committed_run = 0
         self._dropped_reading = False
+        self._decoded_at = math.inf  # When a reindex last needed all epochs, if they are still held for it.
         devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
         self._read_now = asyncio.Event()  # A command waits for the next reading.
@@ -195,6 +198,7 @@ class AgentLeader:
         tasks.create_task(self._keep_reading(cluster, mover, numbering, forgotten))
         tasks.create_task(saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images))
         tasks.create_task(self._keep_deciding(mover))
+        tasks.create_task(self._keep_releasing_old_epochs())
         tasks.create_task(self.committer.keep_noting())
         tasks.create_task(self.committer.keep_choosing_dispensable())
         tasks.create_task(mover.keep_ordering())
@@ -207,6 +211,8 @@ class AgentLeader:
         return [*self._troubles.values(), self.committer.trouble, *blocked]
 
     async def submit(self, request: SubmitCommand) -> Reply:
+        if request.command.reindex:
+            await self._decode_old_epochs()
         await self._await_knobs(request.command)
         waiting = _Waiting(request, asyncio.get_running_loop().create_future())
         try:
@@ -227,6 +233,20 @@ class AgentLeader:
             return self.sequencer.on_halt(stop, request.sender, self._host.now())
         except InputError as error:
             raise Refused(str(error)) from None
+
+    async def _decode_old_epochs(self) -> None:
+        """A reindex looks at every epoch. Decoding them within its decision would hold up Stop, and lose the lease."""
+        for _ in self.sequencer.catalogue.epochs.decode_all():
+            self._decoded_at = self._host.now()
+            await asyncio.sleep(0)
+        self._decoded_at = self._host.now()
+
+    async def _keep_releasing_old_epochs(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(DECODED_FOR_S)
+            if self._host.now() > self._decoded_at + DECODED_FOR_S:
+                self.sequencer.catalogue.epochs.release()
+                self._decoded_at = math.inf
 
     async def _await_knobs(self, command: Command) -> None:
         """A move waits for a reading outside the queue, so that no stop waits behind it."""

@@ -13,6 +13,7 @@ An outcome names only its version. So an epoch that another past may share leave
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
+from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -47,6 +48,7 @@ from beamloop.science.energies import same_energy
 from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.shifting import shifted
 
+MAX_EPOCHS = 25_000  # Of one command. With more, its decision would not fit into one commit.
 MAX_GEOMETRIES = 48  # With the limit on their bytes, this keeps a correction within one commit.
 NOTHING_TO_DO = (
     "That would change nothing: the epochs have this indexer, geometry and cell already. To index some again all the "
@@ -143,7 +145,10 @@ def plan(
         target = _Target(geometry, catalogue.layout_of(current))
 
     def cell_of(epoch: Epoch) -> Hashable:
-        text = epoch.cell or cell_on_file
+        return in_one_form(epoch.cell or cell_on_file)
+
+    @cache
+    def in_one_form(text: str) -> str:
         return text if text in ("", NO_CELL) else parse_cell(text).text()
 
     def indexer_of(epoch: Epoch) -> Hashable:
@@ -168,7 +173,12 @@ def plan(
         {it.number for it in each} for each in (new_geometry, new_cell, new_source)
     )
     groups, texts = defaultdict[Revision, list[int]](list), dict[str, str]()
-    for epoch in (epochs[number] for number in sorted({it.number for it in chosen} | with_source)):
+    if len(numbers := {it.number for it in chosen} | with_source) > MAX_EPOCHS:
+        raise InputError(
+            f"That is {len(numbers):,} epochs, from {min(numbers)} to {max(numbers)}, and one command can index at "
+            f"most {MAX_EPOCHS:,} again. Name them in several commands, the newest first."
+        )
+    for epoch in (epochs[number] for number in sorted(numbers)):
         versions = other_past.next_versions(epoch)
         indexing = replace(epoch.indexing, indexer=current.indexing.indexer)
         if target and epoch.number in with_geometry:
