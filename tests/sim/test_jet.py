@@ -102,8 +102,11 @@ def test_every_move_upsets_the_jet_and_a_truth_changes_that_for_its_own_move_alo
     assert usual == pytest.approx(-0.7 * np.exp(-ages_s), abs=1e-5)
 
 
-@pytest.mark.parametrize(("text", "declared_s"), [("", 1.2), ("upset_s = 3", 3), ("upset_s = -1", None)])
+@pytest.mark.parametrize(
+    ("text", "declared_s"), [("", [1.2] * 3), ("upset_s = 3", [3] * 3), ("upset_s = -1", [0, None, None])]
+)
 def test_a_drill_declares_its_longest_upset_for_every_knob(tmp_path, text, declared_s):
+    """Without a declaration, the detector's distance has none by its kind."""
     scenario, addresses = parse_scenario(f"[instrument]\n{text}"), free_addresses()
     file = write_site(tmp_path, Secrets(scenario), scenario_nodes(scenario, addresses), next(addresses))
-    assert [knob.upset_s for knob in read_cluster(file).instrument.knobs.values()] == [declared_s] * 3
+    assert [knob.upset_s for knob in read_cluster(file).instrument.knobs.values()] == declared_s
