@@ -334,6 +334,6 @@ def test_a_calibration_without_a_version_opens_whole_and_a_later_version_is_refu
     np.savez(path, **arrays)  # As 0.1.0 wrote it.
     assert vars(read := read_calibration(path)).keys() == arrays.keys()
     assert all(np.array_equal(getattr(read, name), getattr(written, name)) for name in arrays)
-    np.savez(path, version=2, other_arrays=0)
-    with pytest.raises(InputError, match=r"version 2.*Upgrade"):
+    np.savez(path, version=3, other_arrays=0)
+    with pytest.raises(InputError, match=r"version 3.*Upgrade"):
         read_calibration(path)
