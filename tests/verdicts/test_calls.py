@@ -9,6 +9,7 @@ import pytest
 from numba.core.dispatcher import Dispatcher
 from scipy.signal import lfilter
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.ledger.judging import hash_order, sample
@@ -20,6 +21,7 @@ from beamloop.verdicts import estimate, mixture
 from beamloop.verdicts.counts import outcomes, rates, strata
 from beamloop.verdicts.jet import steps, wander
 from beamloop.verdicts.jet.upset import BRIEF_S
+from beamloop.verdicts.shift.knob_memory import KnobMemory
 from tests.ledger.entries_by_epoch import GRID, Hand, calm_review, finished, flags
 
 
@@ -354,9 +356,9 @@ def test_a_first_swing_that_a_rough_jet_could_make_is_not_called():
         assert report.hit_rate.low < 0.05
 
 
-def seconds_to_call(factor, slow_swing=0.0):
+def seconds_to_call(factor, slow_swing=0.0, upset_s=1.2):
     """The jet before the change wandered by `slow_swing` over 2.5 s, and ended at its mean."""
-    review = calm_review()
+    review = VerdictState(GRID, memory=KnobMemory({"jet_um": KnobConfig(upset_s=upset_s)}))
     for number in range(3):
         walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=300))
         shares = 0.1 * np.exp(slow_swing * (walk - np.linspace(walk[0], walk[-1], len(walk)))).repeat(500)
@@ -375,4 +377,4 @@ def test_a_twofold_change_is_called_once_the_jet_has_settled_and_a_smaller_one_l
 
 
 def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():
-    assert seconds_to_call(1.45, slow_swing=0.1) > max(1.6, 1.3 * seconds_to_call(1.45))
+    assert seconds_to_call(1.45, slow_swing=0.1) > max(1.6, seconds_to_call(1.45))

@@ -1,6 +1,5 @@
 """Changes of 30 to 50% are called, and calm moves do not lull the verdicts. In virtual time, with fixed seeds."""
 
-from copy import deepcopy
 from dataclasses import replace
 from itertools import permutations
 
@@ -40,8 +39,12 @@ def test_real_changes_do_not_lull_the_verdict_on_a_move_that_only_upsets_the_jet
     shift.watching = False
     for hit_prob in [0.1, 0.2] * 10:
         list(shift.run(Setting(hit_prob)))
+    checkpoints = [shift.review.checkpoint(number) for number in range(shift.review.newest + 1)]
     for seed in range(100):
-        lulled = deepcopy(shift)
+        lulled = DirectShift(1, 4000, declared_s=None)
+        lulled.watching, lulled._epoch = False, shift._epoch
+        for number, checkpoint in enumerate(checkpoints):
+            lulled.review.restore(number, checkpoint)
         lulled.jet = Jet(np.random.default_rng(seed), 4000)
         list(lulled.run(CALM))
         before = lulled.review.current

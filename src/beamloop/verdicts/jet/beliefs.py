@@ -15,7 +15,7 @@ from beamloop.verdicts.jet.upset import KIND_VARIANCES, Upsets
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, SLOW_WANDER_S
 from beamloop.verdicts.mixture import Floats
 
-# A real jet may hold steady for minutes and then drift. So its drift may take any size once in this time, but no stay
+# A real jet may hold steady for minutes and then drift. So its drift may grow to any size once in this time, but no stay
 # counts as longer than the second.
 NEW_DRIFT_S, LONGEST_STAY_S = 240.0, 60.0
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.

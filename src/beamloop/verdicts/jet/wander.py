@@ -91,7 +91,9 @@ class WanderModel:
         self.calmness: Floats = 1 / (
             1 + (slow_size / STRONG_DRIFT) ** 6
         )  # Falls from 1 to 0 with strong drift.
-        self._usual_drifts = np.array(list(self.drifts.values())) / sum(self.drifts.values())
+        usual = np.array(list(self.drifts.values())) / sum(self.drifts.values())
+        larger = np.triu(np.tile(usual, (len(usual), 1)), k=1)
+        self._to_larger_drift = larger - np.diag(larger.sum(axis=1))
         self._size_spread, self._drift_spread = _spread(self.sizes), _spread(self.drifts)
 
     def after_move(self, belief: Floats) -> Floats:
@@ -100,10 +102,9 @@ class WanderModel:
         return np.asarray((1 - self.fresh_start) * carried + self.fresh_start * self.first_belief)
 
     def with_new_drift(self, belief: Floats, chance: float) -> Floats:
-        """The belief, if with this chance the drift has taken any size."""
+        """The belief, if with this chance the drift has taken any size that is larger than it had."""
         by_drift = belief.reshape(-1, len(self.drifts))
-        anew = by_drift.sum(axis=1, keepdims=True) * self._usual_drifts
-        return np.asarray((by_drift + chance * (anew - by_drift)).ravel())
+        return np.asarray((by_drift + chance * by_drift.dot(self._to_larger_drift)).ravel())
 
     def walk_at(self, belief: Floats, share: float) -> float:
         """This quantile of the variance that drift adds in a second."""

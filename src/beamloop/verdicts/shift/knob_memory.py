@@ -36,7 +36,7 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 EXCESS_RETURNS = 0.75
 # Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
 # knob that cannot touch the jet.
-RARE_RETURNS, RARE_WITHOUT_TOUCH = 0.04, 0.003
+RARE_RETURNS, RARE_WITHOUT_TOUCH = 0.07, 0.003
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -129,7 +129,7 @@ class KnobMemory:
         first = bisect_right(epochs, measured.after_epoch) if measured else 0
         end = bisect_left(epochs, epoch)
         newest = epochs[max(end - REMEMBERED_MOVES, first) : end]
-        rare = RARE_WITHOUT_TOUCH if self._declared_s(knob) == 0 else RARE_RETURNS
+        rare = RARE_WITHOUT_TOUCH if knob != NO_KNOB and self._declared_s(knob) == 0 else RARE_RETURNS
         return _longest_shown_s(tuple(self._moves[knob][number] for number in newest), rare)
 
     def trial_wait_s(self, knobs: Sequence[str]) -> float:
