@@ -9,6 +9,7 @@ from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY, headline
 from beamloop.verdicts.jet.upset import BRIEF_S
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET
 
 EARLY_S = 5.0  # Until then a move may have upset the jet or made it rough, and waiting always helps.
 WORTH_WAITING = 0.3  # The share of a ratio's variance that more data must be able to remove.
@@ -91,6 +92,8 @@ def _on_the_rates(question: Question) -> Words:
     known, helps, wait_s = _known(limits), _waiting_helps(question), question.later.wait_s
     if question.is_open and not question.later.has_settled and wait_s > BRIEF_S:
         detail = f"This move may upset the jet, so no verdict comes in its first {wait_s:.1f} s."
+        if wait_s >= PRESUMED_UPSET.wait_s:
+            detail += " To shorten that, run `beamloop commission KNOB`, or give the knob its `kind` or `upset_s`."
         return Words(short, detail, "waiting")
     if short == TOO_EARLY and not helps:
         short = CANNOT_TELL
