@@ -74,6 +74,15 @@ def row(changes: list[Change]) -> str:
     return text
 
 
+def calibration(changes: list[Change]) -> str:
+    """For each range of `chance_better`: its mean, and how often the yield was truly better. Each look counts."""
+    said = np.array([chance for change in changes for chance in change.chances])
+    helped = np.array([change.due("yield_") == "better" for change in changes for _ in change.chances])
+    ranges = np.digitize(said, [0.05, 0.2, 0.4, 0.6, 0.8])
+    cells = (f"{said[ranges == n].mean():.0%}: {helped[ranges == n].mean():.0%}" for n in np.unique(ranges))
+    return f"chance said: true {', '.join(cells)}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.verdicts.four_jets")
     parser.add_argument("--trace", type=Path, action="append", default=[], help="a run's hits")
@@ -89,10 +98,12 @@ def main() -> None:
     runs = range(math.ceil(options.moves / MOVES_A_SHIFT))
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         jobs = [[pool.submit(play, case, run, options.seed, direct=True) for run in runs] for case in chosen]
+        played = []
         for case, shifts in zip(chosen, jobs, strict=True):
-            print(
-                f"{case.name:22}", row([change for shift in shifts for change in shift.result()]), flush=True
-            )
+            changes = [change for shift in shifts for change in shift.result()]
+            print(f"{case.name:22}", row(changes), flush=True)
+            played += changes
+    print(calibration(played))
 
 
 if __name__ == "__main__":

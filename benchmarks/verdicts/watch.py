@@ -32,6 +32,9 @@ class Change:
     remade: bool = False  # One of those was made again.
     given_up: bool = False  # A verdict said that waiting would not help.
     called_anyway: bool = False  # The yield got a direction after that.
+    chances: list[float] = field(
+        default_factory=list
+    )  # That the yield is better, at each look that gave one.
     seconds: float = 0.0
     wrong_s: float = math.inf  # When the first wrong verdict came.
     # For each step of the jet that was twofold or more: the time until it was reported. Then the reports of no step.
@@ -80,6 +83,8 @@ def watch(shift: WatchedShift, change: Change) -> None:
         change.seconds = time_s
         change.called_anyway |= change.given_up and report.verdict.yield_ in ("better", "worse")
         change.given_up |= "Waiting will not help" in report.verdict.detail
+        if report.verdict.chance_better is not None:
+            change.chances.append(report.verdict.chance_better)
         for step in report.jet_steps:
             reported.setdefault(step.frame, time_s)
         intervals = (report.hit_rate, report.index_rate, report.yield_, report.resolution_a)

@@ -377,4 +377,4 @@ def test_a_twofold_change_is_called_once_the_jet_has_settled_and_a_smaller_one_l
 
 
 def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():
-    assert seconds_to_call(1.45, slow_swing=0.1) > max(1.6, seconds_to_call(1.45))
+    assert seconds_to_call(1.45, slow_swing=0.1) > max(1.6, 1.3 * seconds_to_call(1.45))

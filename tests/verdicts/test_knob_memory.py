@@ -6,7 +6,7 @@ import pytest
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.verdict_state import VerdictState
-from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
+from beamloop.verdicts.shift.knob_memory import KEPT_MOVES, KnobMemory, Move, Moves
 from tests.ledger.entries_by_epoch import GRID, Hand
 from tests.verdicts.test_drift import go_on, level
 
@@ -253,3 +253,11 @@ def test_an_upset_that_ends_only_after_the_same_knobs_next_move_is_learnt(next_k
     shift.move("jet_um", level(USUAL / 2, 15))
     shift.move(next_knob, halved_for(13))
     assert (shift.called_s(next_knob, halved_for(12), every_s=1) == np.inf) == is_learnt
+
+
+def test_only_the_newest_moves_are_kept_and_an_old_epoch_still_waits_for_what_they_had_shown():
+    memory = KnobMemory({"valve": KnobConfig(upset_s=1.2)})
+    for epoch in range(3 * KEPT_MOVES):
+        memory.learn({"valve": {epoch: Move(20.0, True, 8.0, True) if epoch == 5 else Move(20.0)}})
+    assert sum(bool(memory.of_epoch(epoch)) for epoch in range(3 * KEPT_MOVES)) == KEPT_MOVES
+    assert [memory.upset_s(["valve"], epoch) for epoch in (10, 3 * KEPT_MOVES)] == [8.0, 1.2]

@@ -21,16 +21,16 @@ from beamloop.verdicts.counts import empty_end
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.counts.stoppage import is_the_moves_doing
 from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
-from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.evidence import QUICK_S, Evidence
 from beamloop.verdicts.explanation import Question, Words, explain
-from beamloop.verdicts.jet.levels import Levels
+from beamloop.verdicts.jet.levels import HORIZON_S, Levels
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S, STEP_VARIANCE
 from beamloop.verdicts.jet.upset import BRIEF_S
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
-from beamloop.verdicts.risk import ALLOWED, GAP_RISK, STEP_FEAR, early_strictness
+from beamloop.verdicts.risk import ALLOWED, GAP_RISK, STEP_FEAR, UNSEEN_STEP_SHARE, early_strictness
 from beamloop.verdicts.shams import widening
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
 
@@ -42,6 +42,8 @@ LEAST_GAP_BOUND = math.log(2)  # The bound on what the jet did in a move. Any je
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
+# A jet with a larger deviation runs empty now and then, which looks like any fall on the log scale.
+ROUGHEST_FOR_A_FALL = 0.5
 HOPEFUL_SHARE = 0.05  # More data may show that the drift lies in this lowest share of what is believed now.
 ROUTE_DEVIATIONS = 2.0  # By which a call must hold on the less exact of two routes that conflict.
 
@@ -136,9 +138,13 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
 def quick_signs(pair: Pair, metrics: Collection[str]) -> dict[str, float]:
     """The sign of each of these rates that would be called, if the move could make no upset."""
     ends, calls, signs = _ends(pair, pair.later.quick or pair.later.start), dict[str, Call](), {}
+    strictness = early_strictness(pair.later.seconds * HORIZON_S / QUICK_S)  # Its looks end so much sooner.
+    may_hide_a_step = (pair.move_s or 0.0) > UNSEEN_STEP_SHARE * pair.earlier.lessons.watched_s
     for metric in (metric for metric in STANDARDS if metric in ends and metric != "resolution"):
-        standard, change = _to_test(metric, _on_both_routes(pair, metric, ends[metric]), calls)
-        if standard.stricter(early_strictness(pair.later.seconds)).differs_from_one(change.ratio):
+        ratio = ends[metric].without_fear().widened(LEAST_GAP_BOUND * may_hide_a_step)
+        standard, change = _to_test(metric, _on_both_routes(pair, metric, ratio), calls)
+        is_telling = change.ratio.log_value > 0 or change.ratio.errors.variance < ROUGHEST_FOR_A_FALL**2
+        if is_telling and standard.stricter(strictness).differs_from_one(change.ratio):
             signs[metric] = math.copysign(1.0, change.ratio.log_value)
             calls[metric] = "better" if signs[metric] > 0 else "worse"
     return {metric: sign for metric, sign in signs.items() if metric in metrics}
@@ -276,14 +282,16 @@ def _gap_errors(pair: Pair, *, along: bool) -> Mapping[str, Errors]:
     if not along and after.steps - len(pair.later.steps) > before.steps and pair.between.seconds > 1:
         chance = 1.0
     # No step is found that lies right beside a move.
-    step = _step_errors(chance, unwatched_s + 2 * SHORTEST_PART_S * (pair.between.stays + 1), after)
+    blind_s = unwatched_s + 2 * SHORTEST_PART_S * (pair.between.stays + 1)
+    # Such a step is one chance of a false call, and not one for each look. So the early odds cover a part of its fear.
+    step = _step_errors(chance, blind_s, after, max(STEP_FEAR / early_strictness(pair.later.seconds), 1.0))
     hits = Errors.around_zero(after.jet.belief, JET.walk * walk_s + unseen).plus(step)
     indexing = Errors.around_zero(after.index_rate, CRYSTALS.walk * walk_s)
     resolution = Errors.around_zero(after.resolution, CRYSTALS.walk * walk_s * RESOLUTION_WANDER**2)
     return {"hit_rate": hits, "index_rate": indexing, "yield": hits.plus(indexing), "resolution": resolution}
 
 
-def _step_errors(chance: float, blind_s: float, lessons: Lessons) -> Errors:
+def _step_errors(chance: float, blind_s: float, lessons: Lessons, fear: float) -> Errors:
     """`chance` is that of a step of any size. A jet that flips between two levels also makes the same ones again."""
     sizes = np.array([size for size in lessons.step_sizes if size])
     alike = abs(abs(sizes) - abs(sizes)[:, None]) < 3 * math.sqrt(2 * SAME_STEP_VARIANCE)
@@ -292,4 +300,4 @@ def _step_errors(chance: float, blind_s: float, lessons: Lessons) -> Errors:
     again = -math.expm1(-blind_s * count / (lessons.watched_s + SAME_STEP_PRIOR_S))
     weights = np.r_[(1 - again) * np.array([1 - chance, chance]), np.full(len(sizes), again) / len(sizes)]
     variances = np.r_[0.0, STEP_VARIANCE, np.full(len(sizes), SAME_STEP_VARIANCE)]
-    return Errors.of(weights, np.r_[weights[0], STEP_FEAR * weights[1:]], np.r_[0.0, 0.0, sizes], variances)
+    return Errors.of(weights, np.r_[weights[0], fear * weights[1:]], np.r_[0.0, 0.0, sizes], variances)

@@ -259,7 +259,11 @@ def _measure_steps(
             continue
         if step is None or age_s < MEASURE_S:
             step = step or Step(place)
-            before, after = whole.between(first, place), whole.between(place, end)
+            # The step may lie within either slice beside it.
+            before, after = (
+                whole.between(first, max(place - 1, first + 1)),
+                whole.between(min(place + 1, end - 1), end),
+            )
             ratios = ratios_between(after.at_start(noise), before.at_end(noise), profile)
             metrics: tuple[Literal["yield", "hit_rate"], ...] = "yield", "hit_rate"
             for metric in (each for each in metrics if each in ratios):

@@ -93,7 +93,9 @@ def _on_the_rates(question: Question) -> Words:
     if question.is_open and not question.later.has_settled and wait_s > BRIEF_S:
         detail = f"This move may upset the jet, so no verdict comes in its first {wait_s:.1f} s."
         if wait_s >= PRESUMED_UPSET.wait_s:
-            detail += " To shorten that, run `beamloop commission KNOB`, or give the knob its `kind` or `upset_s`."
+            detail += (
+                " To shorten that, run `beamloop commission KNOB`, or give the knob its `kind` or `upset_s`."
+            )
         return Words(short, detail, "waiting")
     if short == TOO_EARLY and not helps:
         short = CANNOT_TELL

@@ -19,6 +19,10 @@ TAGS_SHARE = 0.00125
 STEP_FEAR = 3.0
 # What the jet did unwatched during a long move is drawn once, so a plain bound on it is valid too.
 GAP_RISK = 0.015
+# A jet may step in ways that it has not shown yet. Whatever the rate of its steps, the chance that none came in a time
+# T and one comes in a further time t is at most t / (e T). The quick statement has no wait in which to see more of the
+# jet. So it states a change that a step could explain only if the move took at most this share of T.
+UNSEEN_STEP_SHARE = 1 / 8
 
 # On a jet that is like none of the filters', the errors widen until only this share of the sham moves lie further out
 # than these deviations. On any other jet about as many do without widening.

@@ -72,7 +72,7 @@ def state(stay: Stay, befores: Iterable[Before], last: SoFar, metrics: Collectio
     is_early = stay.age_s <= QUICK_S and earlier[0].evidence.seconds >= BRIEF_S
     open_ = [it for it in metrics if statements[it].call == "undecided" and is_early]
     standing = [it for it in metrics if statements[it].call in _SIGNS and stay.age_s <= FOLLOWED_S]
-    if open_ and (signs := _signs(stay, earlier[0], open_)):
+    if open_ and (signs := _signs(stay, earlier[0], open_, is_newest=True)):
         # The end of an earlier move's upset is not this move's doing. So the rate must also have left the levels that
         # it had before any such move.
         is_young = earlier[0].evidence.lessons.watched_s < YOUNG_S
@@ -105,8 +105,11 @@ def _ratios(stay: Stay, before: Before) -> dict[str, Estimate]:
     return ratios_between(stay.evidence.mean, before.evidence.end, stay.evidence.lessons.profile)
 
 
-def _signs(stay: Stay, before: Before, metrics: Collection[str]) -> dict[str, float]:
-    return quick_signs(Pair(before.evidence, stay.evidence, before.gap_s), metrics)
+def _signs(
+    stay: Stay, before: Before, metrics: Collection[str], *, is_newest: bool = False
+) -> dict[str, float]:
+    pair = Pair(before.evidence, stay.evidence, before.gap_s, move_s=before.gap_s if is_newest else None)
+    return quick_signs(pair, metrics)
 
 
 def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:

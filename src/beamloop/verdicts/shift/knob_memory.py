@@ -27,6 +27,9 @@ from beamloop.verdicts.risk import MOST_WAIT_RISK
 PRESUMED_UPSET_S = 3.2  # Of a knob that is neither declared nor measured.
 PRESUMED_UPSET = UpsetBound(PRESUMED_UPSET_S, is_known=False)
 REMEMBERED_MOVES = 22
+KEPT_MOVES = (
+    500  # Of each knob. An older epoch that is judged again waits for the longest upset of all older moves.
+)
 TIMING_S = 0.15  # The end of an upset is known to within this time.
 # A jet seldom undoes a jump by itself within the first of these times, now and then within the second, and often later.
 PROMPT_S, LATE_S = 10.0, 30.0
@@ -80,6 +83,8 @@ class KnobMemory:
         self.measured: dict[str, Measured] = {}  # By knob. A declaration goes before it.
         self._moves: Moves = {}
         self._epochs: dict[str, list[int]] = {}  # Of each knob's moves, in rising order.
+        # By knob: the last epoch that lacks some of its moves, and the longest upset that they showed.
+        self._forgotten: dict[str, tuple[int, float]] = {}
 
     def moved(self, before: Setting, after: Setting) -> tuple[str, ...]:
         """The knobs and thresholds that differ between two settings beyond their tolerance, or else `NO_KNOB` alone."""
@@ -130,7 +135,9 @@ class KnobMemory:
         end = bisect_left(epochs, epoch)
         newest = epochs[max(end - REMEMBERED_MOVES, first) : end]
         rare = RARE_WITHOUT_TOUCH if knob != NO_KNOB and self._declared_s(knob) == 0 else RARE_RETURNS
-        return _longest_shown_s(tuple(self._moves[knob][number] for number in newest), rare)
+        shown_s = _longest_shown_s(tuple(self._moves[knob][number] for number in newest), rare)
+        last_lacking, forgotten_s = self._forgotten.get(knob, (-sys.maxsize, 0.0))
+        return max(shown_s, forgotten_s) if epoch <= last_lacking else shown_s
 
     def trial_wait_s(self, knobs: Sequence[str]) -> float:
         """In a trial that moves these knobs to and fro, no frame counts that comes sooner after a move."""
@@ -152,6 +159,10 @@ class KnobMemory:
                 if epoch not in known:
                     insort(self._epochs.setdefault(knob, []), epoch)
                 known[epoch] = max(known.get(epoch, move), move, key=_rank)
+            while len(epochs := self._epochs.get(knob, [])) > KEPT_MOVES:
+                shown_s = max(self._shown_s(knob, epochs[REMEMBERED_MOVES]), self._shown_s(knob, epochs[0]))
+                self._forgotten[knob] = epochs[REMEMBERED_MOVES], shown_s
+                del known[epochs.pop(0)]
 
     def of_epoch(self, epoch: int) -> Moves:
         return {knob: {epoch: known[epoch]} for knob, known in self._moves.items() if epoch in known}
