@@ -1,7 +1,9 @@
 """A broker's handle on the `RunningMerge` of one data set, which lives in a child of its own."""
 
 import asyncio
+from collections import deque
 from collections.abc import Sequence
+from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -14,6 +16,17 @@ from beamloop.refine.quality.protocol import Figures, Question
 if TYPE_CHECKING:
     from beamloop.refine.quality.running_merge import RunningMerge
 
+# Calls that wait together share one trip to the child. A trip for each would take longer than a surge allows.
+CALLS_AT_ONCE = 16
+
+
+@dataclass
+class _Call:
+    method: str
+    arguments: tuple[object, ...]
+    is_answered: bool = False
+    answer: Any = None
+
 
 class MergeChild:
     """The methods are those of `RunningMerge`. Calls take effect in the order in which they are made.
@@ -24,6 +37,7 @@ class MergeChild:
     def __init__(self, child: Background, folder: Path, polarisation: float = 1.0) -> None:
         self._child, self._folder, self._polarisation = child, folder, polarisation
         self._turn = asyncio.Lock()
+        self._waiting = deque[_Call]()
         self._has_ended = False
 
     async def lacking(self, epoch: int, window: int, listed: Table) -> Table:
@@ -54,23 +68,37 @@ class MergeChild:
         return figures
 
     async def _call(self, method: str, *arguments: object) -> Any:
+        self._waiting.append(call := _Call(method, arguments))
         async with self._turn:
-            # `Background` would start another child, which holds nothing.
-            if self._has_ended or self._child.has_ended:
-                raise BackgroundFailed("The merge's process has ended.")
-            self._has_ended = True
-            answer = await self._child.run(_call, self._folder, self._polarisation, method, *arguments)
-            self._has_ended = False
-        if isinstance(answer, BeamloopError):
-            raise answer
-        return answer
+            while not call.is_answered:
+                await self._send(
+                    [self._waiting.popleft() for _ in range(min(len(self._waiting), CALLS_AT_ONCE))]
+                )
+        if isinstance(call.answer, BeamloopError):
+            raise call.answer
+        return call.answer
+
+    async def _send(self, calls: list[_Call]) -> None:
+        # `Background` would start another child, which holds nothing.
+        if self._has_ended or self._child.has_ended:
+            raise BackgroundFailed("The merge's process has ended.")
+        self._has_ended, requests = True, [(call.method, call.arguments) for call in calls]
+        answers = await self._child.run(_answer_all, self._folder, self._polarisation, requests)
+        self._has_ended = False
+        for call, answer in zip(calls, answers, strict=True):
+            call.answer, call.is_answered = answer, True
 
 
-def _call(folder: Path, polarisation: float, method: str, *arguments: object) -> object:
-    try:
-        return getattr(_merge_in(folder, polarisation), method)(*arguments)
-    except BeamloopError as error:
-        return error
+def _answer_all(
+    folder: Path, polarisation: float, requests: list[tuple[str, tuple[object, ...]]]
+) -> list[object]:
+    answers = []
+    for method, arguments in requests:
+        try:
+            answers.append(getattr(_merge_in(folder, polarisation), method)(*arguments))
+        except BeamloopError as error:
+            answers.append(error)
+    return answers
 
 
 @cache
