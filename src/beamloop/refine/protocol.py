@@ -189,6 +189,9 @@ def unpack_work(work: Work, payload: Buffer) -> list[Hit]:
     return Hits(work.run, work.cell, work.frames, counts, q, work.indexing).each()
 
 
+_LAST_REASON = int(max(Reason))
+
+
 def pack_answers(run: int, answers: Sequence[Answer]) -> tuple[WorkDone, Buffer, Buffer]:
     """Use as `connection.send(*pack_answers(...))`."""
     details = [answer.crystals.tobytes() for answer in answers]
@@ -222,7 +225,7 @@ def unpack_outcomes(done: WorkDone, payload: Buffer) -> Records:
     if len(payload) >= row_bytes:
         rows = np.frombuffer(payload[:row_bytes], OUTCOME)
         known = rows["status"] == np.where(rows["n_crystals"], Status.INDEXED.value, Status.FAILED.value)
-        if not known.all() or (rows["reason"] & REASON_BITS).max(initial=0) > max(Reason):
+        if not known.all() or (rows["reason"] & REASON_BITS).max(initial=0) > _LAST_REASON:
             raise Corrupt("An outcome has an unknown status or reason.")
         if int(rows["n_crystals"].sum()) * CRYSTAL.itemsize == len(payload) - row_bytes:
             return Records(Kind.OUTCOMES, done.run, rows, np.frombuffer(payload[row_bytes:], CRYSTAL))

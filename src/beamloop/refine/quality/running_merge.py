@@ -98,8 +98,7 @@ class RunningMerge:
         """Begins a step in each merge that is ready for one, without waiting. Returns whether any is under way."""
         merges = [kept for both in self._merges.values() for kept in both]
         for kept in merges:
-            if all(share.done() for share in kept.running):
-                self._step(kept)
+            self._step(kept)
         return any(kept.running for kept in merges)
 
     def figures(self, cell: str, question: Question, others: Sequence[Question] = ()) -> Figures:
@@ -157,7 +156,9 @@ class RunningMerge:
         return self._seed is not None and kept.seed.tobytes() == self._seed[1].tobytes()
 
     def _step(self, kept: _Kept) -> None:
-        """Waits for the last step, and has threads begin to merge some of the frames that it lacks."""
+        """Has threads begin to merge some of the frames that it lacks, unless its last step is still under way."""
+        if not all(share.done() for share in kept.running):
+            return
         kept.finish_step()
         for share in kept.shares:
             held, kept.last_job = self._held.after(kept.last_job, STEP_BYTES)
