@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from beamloop.errors import Unreachable
 from beamloop.refine import broker_node
-from beamloop.refine.quality.archive_reader import PixelReader
+from beamloop.refine.quality.archive_reader import ArchiveIndex, PixelReader
 from beamloop.refine.quality.data_set_merge import DataSetMerge
 from beamloop.refine.quality.merge_child import MergeChild
 from benchmarks.centre import centre_load
@@ -68,6 +68,26 @@ def test_a_new_ledger_makes_the_broker_list_no_window_again(surge, monkeypatch):
 
     windows, real = [], DataSetMerge._listed
     monkeypatch.setattr(DataSetMerge, "_listed", listed)
+    surge.tell(story)
+
+
+def test_epochs_that_the_archive_lacks_hold_up_no_others_and_merged_ones_are_closed(surge, monkeypatch):
+    async def find(archive, epoch, listed):
+        return [] if epoch.number in absent else await real(archive, epoch, listed)
+
+    async def story():
+        _, stuck = surge.reports[-1]
+        assert stuck.epoch > 50 and stuck.indexed / 5 < stuck.integrated < stuck.indexed / 2
+        surge.world.kill(surge.leader())
+        absent.clear()
+        await asyncio.sleep(9)
+        assert stuck.indexed < surge.reports[-1][1].integrated <= len(surge.read)
+        assert len(merges) == 1 and min(merges[0]._open) > stuck.epoch
+
+    merges, absent, run, real = [], set(range(5, 38)), DataSetMerge.run, ArchiveIndex.find
+    monkeypatch.setattr(DataSetMerge, "run", lambda merge: merges.append(merge) or run(merge))
+    monkeypatch.setattr(ArchiveIndex, "find", find)
+    surge.options.epoch_s = 0.2
     surge.tell(story)
 
 

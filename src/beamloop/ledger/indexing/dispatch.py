@@ -79,7 +79,7 @@ class _Broker:
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self.credit = WorkCredit(0, 0.0, 0, 0, 0.0)
-        self.hits: defaultdict[int, dict[int, _Lot]] = defaultdict(dict)  # By run and frame.
+        self.hits: dict[int, dict[int, _Lot]] = {}  # By run and frame. A run without any is left out.
         self.outstanding = dict.fromkeys(Priority, 0)
         self.vector_bytes = dict.fromkeys(Priority, 0)
         self.fetching: set[_Lot] = set()  # They have room kept for them, and are not sent yet.
@@ -93,7 +93,7 @@ class _Broker:
 
     def add(self, run: int, order: Order) -> _Lot:
         added = dict.fromkeys(order.frames, lot := _Lot(order.epoch, order.priority, 0))
-        self.hits[run].update(added)
+        self.hits.setdefault(run, {}).update(added)
         self._grow(lot, len(added))
         self.fetching.add(lot)
         return lot
@@ -105,10 +105,12 @@ class _Broker:
 
     def release(self, run: int, frames: Iterable[int]) -> list[Order]:
         """Remove these hits, and return those that were outstanding."""
-        hits, by_lot = self.hits[run], defaultdict[_Lot, list[int]](list)
+        hits, by_lot = self.hits.get(run, {}), defaultdict[_Lot, list[int]](list)
         for frame in frames:
             if lot := hits.pop(frame, None):
                 by_lot[lot].append(frame)
+        if not hits:
+            self.hits.pop(run, None)
         joined: dict[tuple[int, Priority], list[int]] = {}
         for lot, gone in by_lot.items():
             self._grow(lot, -len(gone))
@@ -186,7 +188,7 @@ class Dispatcher:
         finally:
             self._brokers.remove(broker)
             self._retries.send_again(broker.referred)
-            for run, hits in broker.hits.items():
+            for run, hits in list(broker.hits.items()):
                 self._retries.send_again(broker.release(run, list(hits)))
 
     async def run(self) -> NoReturn:
@@ -255,7 +257,7 @@ class Dispatcher:
     def _not_outstanding(self, run: int, frames: list[int]) -> list[int]:
         """A hit that is so slow that its sample has moved on is chosen again, while a broker still has it."""
         chosen = set(frames)
-        held = set[int]().union(*(broker.hits[run].keys() & chosen for broker in self._brokers))
+        held = set[int]().union(*(broker.hits.get(run, {}).keys() & chosen for broker in self._brokers))
         return [frame for frame in frames if frame not in held] if held else frames
 
     def _demote_old_work(self) -> None:
@@ -278,7 +280,7 @@ class Dispatcher:
                             Priority.SAMPLE,
                         )
                     )
-                    for lot in dict.fromkeys(broker.hits[epoch_entries.epoch.run].values()):
+                    for lot in dict.fromkeys(broker.hits.get(epoch_entries.epoch.run, {}).values()):
                         if lot.epoch == number:
                             broker.amend(lot, Priority.SAMPLE, lot.bytes_each)
 

@@ -11,6 +11,7 @@ from beamloop.refine.quality.protocol import WINDOW, EpochLayout, EpochVersion
 
 # A window that could not be merged whole, as when the archive lacks a part, waits longer each time.
 FIRST_RETRY_S, RETRY_GROWTH, LONGEST_RETRY_S = 0.5, 1.3, 5.0
+MOST_RETRIED = 8  # At once. They take little of the workers' time from windows that can be merged.
 
 
 @dataclass(eq=False)
@@ -45,6 +46,7 @@ class WindowQueue:
         self._ready: list[tuple[float, int, int, int, Turn]] = []  # A heap.
         self._resting: list[tuple[float, int, Turn]] = []  # A heap, by the time at which each is ready.
         self._serials = itertools.count()
+        self._retried = 0  # Turns that are under way.
 
     def has_untried(self) -> bool:
         return bool(self._ready) and not self._ready[0][0]
@@ -66,14 +68,16 @@ class WindowQueue:
     def take(self, now: float) -> Turn | None:
         while self._resting and self._resting[0][0] <= now:
             self._push(heapq.heappop(self._resting)[-1])
-        while self._ready:
+        while self._ready and (self._retried < MOST_RETRIED or self.has_untried()):
             if not (turn := heapq.heappop(self._ready)[-1]).open_epoch.is_superseded:
+                self._retried += turn.pause_s > 0
                 return turn
         return None
 
     def finish(self, turn: Turn, now: float, *, has_failed: bool) -> None:
         """The window is queued again unless it is merged as the ledger last listed it."""
         open_epoch, window = turn.open_epoch, turn.window
+        self._retried -= turn.pause_s > 0
         if has_failed:
             pause_s = min(RETRY_GROWTH * turn.pause_s, LONGEST_RETRY_S) or FIRST_RETRY_S
             again = Turn(open_epoch, window, pause_s)
