@@ -19,7 +19,7 @@ from beamloop.ledger.completeness import crystals, service
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.data_set_index import data_set_of
+from beamloop.ledger.data_set_index import data_set_of, epochs_with
 from beamloop.ledger.data_sets import divided_into_data_sets
 from beamloop.ledger.judging.best_setting import sample_of
 from beamloop.ledger.queries.messages import SummaryAnswer, SummaryQuery
@@ -292,6 +292,26 @@ def test_steps_within_the_tolerance_give_the_same_data_sets_as_in_an_export(dela
         for epoch in exported:
             assert [epochs[number] for number in found[epoch.number].numbers] == exported
         assert all(0 <= epoch.setting["delay"] - exported[0].setting["delay"] + 1 <= 2 for epoch in exported)
+
+
+def test_data_sets_are_divided_again_from_a_corrected_epoch_on_and_a_successor_reads_none(monkeypatch):
+    instrument = InstrumentConfig(
+        "", knobs={"delay": KnobConfig(limits=(0, 10), tolerance=1.0, manual=True, start=0)}
+    )
+    epochs = [Epoch(n, "steady", 1, n, n + 1, {"delay": 0.6 * n}) for n in range(6)]
+    (join := EpochJoin(Grid.at(100), READER)).apply_map(epochs, None)
+
+    def divided():
+        return {tuple(epochs_with(it, join, instrument)) for it in join.entries_by_epoch}
+
+    assert divided() == {(0, 1), (2, 3), (4, 5)}
+    join.entries_by_epoch[2].epoch = msgspec.structs.replace(epochs[2], cell=OTHER_CELL)
+    join.columns.outdate([2])
+    assert divided() == {(0, 1), (2,), (3, 4), (5,)}
+    monkeypatch.setattr("beamloop.ledger.data_set_index._INDICES", {})
+    epoch_entries = join.entries_by_epoch[4]
+    monkeypatch.delattr(type(join.entries_by_epoch), "__getitem__")
+    assert epochs_with(epoch_entries, join, instrument).tolist() == [3, 4]
 
 
 def test_a_prediction_at_rest_follows_a_later_cell_file_of_its_sample(jobs, monkeypatch):

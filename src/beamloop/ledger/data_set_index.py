@@ -30,6 +30,7 @@ from beamloop.ledger.data_sets import (
 )
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
+from beamloop.net.epoch_store import EpochStore
 
 FACTS = np.dtype(
     [
@@ -144,7 +145,7 @@ def facts_of_all(join: EpochJoin) -> Table:
 def keep_columns(join: EpochJoin, instrument: InstrumentConfig) -> None:
     """Has the columns filled as the epochs go by, so that the first question need not read the old ones."""
     facts_of_all(join)
-    _index_of(join, instrument)
+    _kinds_of_all(join, instrument)
 
 
 def data_set_of(epoch_entries: EpochEntries, join: EpochJoin, instrument: InstrumentConfig) -> DataSet:
@@ -163,40 +164,56 @@ def epochs_with(epoch_entries: EpochEntries, join: EpochJoin, instrument: Instru
 
 
 class _Index:
-    """The data set of each epoch. Of epochs that are exactly alike, it reads only the first."""
+    """The data set of each epoch. It is saved with the ledger's epochs, so a start reads none of them."""
 
-    def __init__(self, instrument: InstrumentConfig) -> None:
+    def __init__(self, store: EpochStore, instrument: InstrumentConfig) -> None:
         self.instrument = instrument
+        tolerances = sorted((name, knob.tolerance) for name, knob in instrument.knobs.items())
+        name = f"data sets {digest_of((tolerances, sorted(ignored_knobs(instrument))))}"
+        # By epoch: its kind when it was divided, and 1 more than the first epoch of its data set, or 0 for none.
+        self._kinds, self._sets = store.column(f"kinds in {name}", np.uint64), store.column(name, np.int32)
+        self._first_epochs = store.mapping(f"first epochs of {name}", Epoch, cached=0)
+        self._count = 0
         self._division = Division(instrument)
-        self._kinds = np.zeros(0, np.uint64)  # By epoch, as they were last seen.
-        self._firsts = np.zeros(0, np.int32)  # By epoch: the first epoch of its data set, or -1.
-        self._seen: dict[int, tuple[int, int]] = {}  # By kind: its first epoch, and that of its data set.
+        for epoch in self._first_epochs.values():
+            self._division.add(epoch)
 
     def update(self, kinds: Table, entries_by_epoch: Sequence[EpochEntries]) -> None:
-        """An epoch's data set depends only on earlier epochs. So only those from the first change on are divided."""
-        changed = np.flatnonzero(kinds[: len(self._kinds)] != self._kinds)
-        if (start := int(changed[0]) if len(changed) else len(self._kinds)) == len(kinds):
+        """An epoch's data set depends only on earlier epochs. So only those from the first change on are divided.
+
+        Of those that are exactly alike, it reads only the first.
+        """
+        self._count = len(kinds)
+        known, sets = self._kinds.rows(len(kinds)), self._sets.rows(len(kinds))
+        if not len(changed := np.flatnonzero(kinds != known)):
             return
-        if len(changed):
-            self._seen = {kind: seen for kind, seen in self._seen.items() if seen[0] < start}
+        start = int(changed[0])
+        if self._first_epochs.numbers.after(start - 1) is not None:
             self._division.forget_from(start)
+            for number in [number for number in self._first_epochs if number >= start]:
+                del self._first_epochs[number]
         new, places, inverse = np.unique(kinds[start:], return_index=True, return_inverse=True)
-        for place, kind in sorted(zip(places.tolist(), new.tolist(), strict=True)):
-            if kind not in self._seen:
-                first = self._division.add(entries_by_epoch[start + place].epoch) if kind else -1
-                self._seen[kind] = start + place, first
-        firsts = np.array([self._seen[kind][1] for kind in new.tolist()], np.int32)
-        self._kinds, self._firsts = kinds.copy(), np.append(self._firsts[:start], firsts[inverse])
+        firsts = np.full(len(new), -1)
+        for index in (index for index in np.argsort(places).tolist() if new[index]):
+            epoch = entries_by_epoch[start + int(places[index])].epoch
+            firsts[index] = self._division.add(epoch)
+            if firsts[index] == epoch.number:
+                self._first_epochs[epoch.number] = epoch
+        known[start:], sets[start:] = kinds[start:], firsts[inverse] + 1
 
     def epochs_with(self, epoch: Epoch) -> Table:
         first = self._division.first_of(epoch)
-        return np.zeros(0, np.int64) if first is None else np.flatnonzero(self._firsts == first)
+        return (
+            np.zeros(0, np.int64)
+            if first is None
+            else np.flatnonzero(self._sets.rows(self._count) == first + 1)
+        )
 
     def epochs_of(self, is_wanted: Callable[[Sample], bool]) -> Table:
         """The steady epochs of these samples."""
-        is_first = np.zeros(len(self._firsts) + 1, bool)  # The last stands for -1.
-        is_first[self._division.firsts_of(is_wanted)] = True
-        return np.flatnonzero(is_first[self._firsts])
+        wanted = np.zeros(self._count + 1, bool)
+        wanted[self._division.firsts_of(is_wanted) + 1] = True
+        return np.flatnonzero(wanted[self._sets.rows(self._count)])
 
 
 _INDICES = WeakKeyDictionary[EpochJoin, _Index]()
@@ -204,8 +221,8 @@ _INDICES = WeakKeyDictionary[EpochJoin, _Index]()
 
 def _index_of(join: EpochJoin, instrument: InstrumentConfig) -> _Index:
     if (index := _INDICES.get(join)) is None or index.instrument != instrument:
-        index = _INDICES[join] = _Index(instrument)
-    index.update(join.columns.of(_kind_without(ignored_knobs(instrument)), np.uint64), join.entries_by_epoch)
+        index = _INDICES[join] = _Index(join.store, instrument)
+    index.update(_kinds_of_all(join, instrument), join.entries_by_epoch)
     return index
 
 
@@ -217,6 +234,10 @@ def _with_its_samples_cell(epoch: Epoch, index: _Index, entries_by_epoch: Sequen
     if not len(earlier := numbers[numbers < epoch.number]):
         return epoch
     return msgspec.structs.replace(epoch, cell=entries_by_epoch[int(earlier[-1])].epoch.cell)
+
+
+def _kinds_of_all(join: EpochJoin, instrument: InstrumentConfig) -> Table:
+    return join.columns.of(_kind_without(ignored_knobs(instrument)), np.uint64)
 
 
 @lru_cache(maxsize=8)
