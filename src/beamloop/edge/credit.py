@@ -21,6 +21,7 @@ from beamloop.storage.capacity import Capacity, Limit
 TARGET_S, SPARE_TARGET_S, MOST_TARGET_S = 0.15, 0.06, 1.0
 HEADROOM = 1.5  # The target is at least so many times the time of an answer that has not queued.
 MOST_GROWTH = 3.0  # In one round of answers.
+SHRINK_GAIN = 3.0  # An allowance has shrunk most of the way once a third of its bytes have been answered late.
 SPARE_REFUSED_S = 1.0  # After a spare block was late though it came alone.
 MOST_BYTES = 1 << 30  # Of payload, that one connection may have unanswered.
 BEHIND_LASTS_S = 1.0  # A lane's word of that may have to wait behind its records.
@@ -44,7 +45,11 @@ class Allowance:
 
     def note(self, departure: Departure, size_bytes: int, took_s: float, target_s: float) -> None:
         fitting_bytes = (departure.bytes_ahead + size_bytes) * min(target_s / took_s, MOST_GROWTH)
-        self.size_bytes = fitting_bytes if took_s > target_s else max(self.size_bytes, fitting_bytes)
+        if fitting_bytes > self.size_bytes:
+            self.size_bytes = fitting_bytes
+        elif took_s > target_s:  # One late blank must not close a way that is wide.
+            weight = min(SHRINK_GAIN * size_bytes / max(self.size_bytes, 1), 1.0)
+            self.size_bytes += weight * (fitting_bytes - self.size_bytes)
 
 
 @dataclass(eq=False, slots=True)
