@@ -2,6 +2,8 @@
 
 from collections import deque
 
+import pytest
+
 from beamloop.edge.credit import Account, Allowance, Credits
 from beamloop.edge.packing import Packed
 from beamloop.edge.protocol import Credit, Shortage
@@ -107,3 +109,14 @@ def test_a_block_that_is_handed_back_again_after_it_was_dropped_is_no_news():
     assert outbox.returned(channel, 0, too_large, 1.0) is block
     assert not outbox.age_out(1.0)
     assert outbox.returned(other, 0, too_large, 1.1) is None
+
+
+@pytest.mark.parametrize(("waited_s", "reduces", "sends"), [(0.5, False, True), (3, True, False)])
+def test_a_record_holds_the_reducer_back_only_while_it_may_be_sent(waited_s, reduces, sends):
+    outbox, channel, block = with_one_channel()
+    outbox.held.add_record(block, Packed(None, [memoryview(b"record")]), 0.0)
+    outbox.held.add(Block(1, 1, info_for(1, 1), None, 0, waited_s))
+    outbox.reducing = channel.same_machine = True
+    outbox.hear(channel, Credit(shortage=Shortage.PROCESSORS, crowded=True), waited_s)
+    assert bool(outbox.take_to_reduce(waited_s)) == reduces
+    assert bool(outbox.assign([channel], waited_s)) == sends

@@ -37,9 +37,9 @@ def test_every_frame_is_saved_while_the_cores_wait_for_their_host(waits):
 class CrowdedNodes(SharedMachine):
     """The nodes share the lanes' cores, and saving a record costs twice as much as making it."""
 
-    def __init__(self, speed):
+    def __init__(self, speed, seconds):
         options = {"block_frames": 64, "threads": CORES, "rows_after_s": math.inf}
-        super().__init__("lanes", lambda t: speed if t < 5 else 100, 5, **options)
+        super().__init__("lanes", lambda t: speed if t < seconds else 100, seconds, **options)
 
     def _prepare(self, node):
         async def save(frames):
@@ -61,9 +61,9 @@ class CrowdedNodes(SharedMachine):
         return read
 
 
-@pytest.mark.parametrize("load", [1, 3, 10])
-def test_a_machine_saves_no_less_under_more_load(load):
-    assert CrowdedNodes(3.3 / load).saved_share(2, 5) * load > 0.9
+@pytest.mark.parametrize(("load", "seconds"), [(1, 5), (3, 5), (10, 15)])
+def test_a_machine_saves_no_less_under_more_load(load, seconds):
+    assert CrowdedNodes(3.3 / load, seconds).saved_share(2, seconds) * load > 0.9
 
 
 def test_every_link_carries_second_copies_soon_after_a_restart(monkeypatch):

@@ -19,9 +19,13 @@ from beamloop.storage.capacity import Capacity, Limit
 
 # A block should be answered within this time of leaving its lane. One that is spare must not delay the node's own.
 TARGET_S, SPARE_TARGET_S, MOST_TARGET_S = 0.15, 0.06, 1.0
+# A node whose threads wait for cores takes this long over a record even without a queue.
+CROWDED_TARGET_S = 0.3
 HEADROOM = 1.5  # The target is at least so many times the time of an answer that has not queued.
 MOST_GROWTH = 3.0  # In one round of answers.
-SHRINK_GAIN = 3.0  # An allowance has shrunk most of the way once a third of its bytes have been answered late.
+SHRINK_GAIN = (
+    3.0  # An allowance has shrunk most of the way once a third of its bytes have been answered late.
+)
 SPARE_REFUSED_S = 1.0  # After a spare block was late though it came alone.
 MOST_BYTES = 1 << 30  # Of payload, that one connection may have unanswered.
 BEHIND_LASTS_S = 1.0  # A lane's word of that may have to wait behind its records.
@@ -43,13 +47,15 @@ class Allowance:
     size_bytes: float = 0.0
     unqueued_s: float = 0.0
 
-    def note(self, departure: Departure, size_bytes: int, took_s: float, target_s: float) -> None:
+    def note(
+        self, departure: Departure, size_bytes: int, took_s: float, target_s: float, *, at_once: bool
+    ) -> None:
         fitting_bytes = (departure.bytes_ahead + size_bytes) * min(target_s / took_s, MOST_GROWTH)
         if fitting_bytes > self.size_bytes:
             self.size_bytes = fitting_bytes
         elif took_s > target_s:  # One late blank must not close a way that is wide.
             weight = min(SHRINK_GAIN * size_bytes / max(self.size_bytes, 1), 1.0)
-            self.size_bytes += weight * (fitting_bytes - self.size_bytes)
+            self.size_bytes += (1.0 if at_once else weight) * (fitting_bytes - self.size_bytes)
 
 
 @dataclass(eq=False, slots=True)
@@ -100,9 +106,10 @@ class Credits:
         if alone and not departure.spare and not self.terms.busy:
             allowance.unqueued_s = (allowance.unqueued_s + took_s) / 2
         allowance.unqueued_s = min(allowance.unqueued_s, took_s)
-        target_s = max(TARGET_S, min(HEADROOM * allowance.unqueued_s, MOST_TARGET_S), allowed_s)
+        least_s = CROWDED_TARGET_S if self.terms.shortage == Shortage.PROCESSORS and not raw else TARGET_S
+        target_s = max(least_s, min(HEADROOM * allowance.unqueued_s, MOST_TARGET_S), allowed_s)
         target_s = max(SPARE_TARGET_S if departure.spare else target_s, SYNCS_AN_ANSWER * self.terms.sync_s)
-        allowance.note(departure, size_bytes, took_s, target_s)
+        allowance.note(departure, size_bytes, took_s, target_s, at_once=self.terms.busy or raw)
         if departure.spare and not departure.blocks_ahead and took_s > target_s:
             account.no_spare_until = now + SPARE_REFUSED_S
 

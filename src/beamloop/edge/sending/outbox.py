@@ -27,9 +27,6 @@ BUSY_PATIENCE_S = 5.0  # With one that is getting on as fast as its disk or netw
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 BEHIND_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
-NEW_RECORD_S = (
-    1.0  # One that has waited for longer is part of a backlog, which must not hold the reducer back.
-)
 RAW_LATELY_S = 10.0
 PAUSE_AFTER_REFUSAL_S = 0.2
 ANSWER_AWAITED_S = 2.0  # For a block that expired while a node had it.
@@ -107,13 +104,12 @@ class Outbox:
     def take_to_reduce(self, now: float) -> Block | None:
         """The block that is admitted next. Hand it back with `reduced` or `put_back`.
 
-        None is admitted while new records wait for a node on this machine that lacks only processor time.
+        None is admitted while a new record is kept waiting by a node on this machine that lacks only processor time.
         """
         held = self.held
         if not (self.reducing and held.raw):
             return None
-        has_new_records = held.records and now < held.records[-1].queued_at + NEW_RECORD_S
-        if has_new_records and any(channel.lacks_our_cores(now) for channel in self.channels):
+        if held.records.first_new(now) and any(channel.lacks_our_cores(now) for channel in self.channels):
             return None
         held.move(block := held.raw.next(now), State.REDUCING, now)
         return block
@@ -384,15 +380,17 @@ class Outbox:
         return block if block and (block.irreducible or not self.reducing) else None
 
     def _note_overdue(self, channel: Channel, patience_s: float, now: float) -> None:
-        busy, waits_its_turn = channel.credit.busy, channel.credit.shortage == Shortage.PROCESSORS
-        if ((busy or waits_its_turn) and channel.is_heard(now)) or now <= self._saved_at[
-            channel.node
-        ] + patience_s:
-            patience_s = BUSY_PATIENCE_S if busy else MOST_PATIENCE_S
+        is_short = channel.credit.busy or channel.credit.shortage == Shortage.PROCESSORS
+        if (is_short and channel.is_heard(now)) or now <= self._saved_at[channel.node] + patience_s:
+            patience_s = BUSY_PATIENCE_S if channel.credit.busy else MOST_PATIENCE_S
         for ticket in [
             ticket for ticket, sent_at in channel.unanswered.items() if sent_at < now - patience_s
         ]:
-            if busy and self._saved_at[channel.node] > now - patience_s and ticket not in self.held.unreduced:
+            if (
+                is_short
+                and self._saved_at[channel.node] > now - patience_s
+                and ticket not in self.held.unreduced
+            ):
                 continue  # The node is saving others, and a record can wait its turn.
             block = self._needing_a_node(ticket) if channel.silenced_by(ticket) else None
             if block and block.on_last_try:

@@ -24,6 +24,7 @@ from beamloop.storage.rate_meter import RateMeter
 # and among so many.
 FRESH_S, LEAD_PLACES = 0.1, 64
 LIVE_S = 0.3  # A block that has waited for less is not late.
+NEW_RECORD_S = 2.0  # A record that has waited for longer is part of a backlog.
 OVERDUE_SHARE = 0.5  # Of a record's time. Then it goes first, however many new ones wait.
 # While blocks are being lost, one this close to the end of its window is passed over, since the work may be in vain.
 TOO_LATE_S, TOO_LATE_SHARE = 0.2, 0.1
@@ -183,27 +184,35 @@ class RecordOrder(Queue):
 
     def __init__(self, window_s: float) -> None:
         super().__init__(window_s)
-        self._live: OrderedDict[int, Block] = OrderedDict()  # By `queued_at`. Some may be live no more.
+        # Both are by `queued_at`, and are cleared of older records when they are asked for their first.
+        self._live: OrderedDict[int, Block] = OrderedDict()
+        self._new: OrderedDict[int, Block] = OrderedDict()
 
     def add(self, block: Block) -> None:
         super().add(block)
         if not block.kept_once:
-            self._live[block.ticket] = block
+            self._live[block.ticket] = self._new[block.ticket] = block
 
     def discard(self, ticket: int) -> None:
         super().discard(ticket)
         self._live.pop(ticket, None)
+        self._new.pop(ticket, None)
 
-    def _first_live(self, now: float) -> Block | None:
-        while self._live and now > next(iter(self._live.values())).queued_at + LIVE_S:
-            self._live.popitem(last=False)
-        return next(iter(self._live.values()), None)
+    def first_new(self, now: float) -> Block | None:
+        """The one that has waited longest, of those that are no part of a backlog."""
+        return _first_since(self._new, now - NEW_RECORD_S)
 
     def pressing(self, now: float) -> Block | None:
         """The next, unless it is one that can wait."""
         if self and now > self.oldest.offered_at + OVERDUE_SHARE * self.window_s:
             return self.oldest
-        return self._first_live(now)
+        return _first_since(self._live, now - LIVE_S) or self.first_new(now)
 
     def next(self, now: float) -> Block:
         return self.pressing(now) or self.oldest
+
+
+def _first_since(blocks: OrderedDict[int, Block], time: float) -> Block | None:
+    while blocks and next(iter(blocks.values())).queued_at < time:
+        blocks.popitem(last=False)
+    return next(iter(blocks.values()), None)
