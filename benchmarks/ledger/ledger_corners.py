@@ -15,8 +15,11 @@ from contextlib import closing, suppress
 from random import Random
 
 from beamloop.errors import BeamloopError
-from beamloop.ledger.counting import strays
+from beamloop.ledger import ledger_state
+from beamloop.ledger.counting import all_epochs, epoch_join, strays
 from beamloop.ledger.judging import judge, sample
+from beamloop.ledger.leading import trimming
+from beamloop.ledger.publishing import old_results
 from beamloop.ledger.queries import messages
 from beamloop.ledger.recovery import catch_up, checkpoint_transfer, checkpointer
 from beamloop.net.calls import Caller
@@ -24,6 +27,12 @@ from beamloop.sim.seeded.faults import Focus
 from beamloop.sim.seeded.run import _Run
 
 BOUNDS = {
+    (all_epochs, "CACHED_OLD_EPOCHS"): (1, 64),
+    (epoch_join, "NEWEST_EPOCHS"): (1, 8),
+    (ledger_state, "RECORDS_KEPT_S"): (5.0, 60.0),
+    (old_results, "RECENT_EPOCHS"): (2, 6, 500),
+    (trimming, "LEAST_EPOCHS"): (1,),
+    (trimming, "OLD_EPOCHS_FORMAT"): (1,),
     (catch_up, "LEAST_BATCHES"): (1, 1, 30),
     (catch_up, "TAIL_S"): (0.5, 3.0),
     (catch_up, "BATCHES_A_FOLD"): (1, 50),

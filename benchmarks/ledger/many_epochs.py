@@ -7,7 +7,8 @@ Two edge nodes, two ledgers, an API process and the control store are real. This
 agent and the centre: it saves made-up frames and outcomes on the edge nodes, and writes the epoch map. The first
 `--epochs` go by as fast as their results turn final. The shift then goes on in real time, with its moves, and is
 measured. With `--past`, so many epochs come before all that: see made_up_history.py. A folder that holds a shift
-already is carried on. The counts of a thousand epochs are checked against the truth.
+already is carried on. `--backlog` adds so many epochs without outcomes, and then brings those all at once.
+The counts of a thousand epochs are checked against the truth.
 """
 
 import argparse
@@ -29,6 +30,7 @@ from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.config.file import read_cluster
 from beamloop.config.members import NEWEST_FORMAT, MemberList
 from beamloop.control.epoch_map import WATERMARK_KEY, EpochMap, map_writes
+from beamloop.control.lease import Holder, holder_in
 from beamloop.control.members.protocol import MembersTold, TellMembers
 from beamloop.control.store import open_store
 from beamloop.deploy.joining import STAMP_SUFFIX, found_if_alone
@@ -66,15 +68,16 @@ class Watcher:
         heard_at = time.monotonic()
         async with aclosing(store.watch(published.PREFIX)) as updates:
             async for update in updates:
-                if not (head := update.entries.get(published.HEAD_KEY)):
-                    continue
-                self.head = published.decode_head(head)
-                self.longest_gap_s = max(self.longest_gap_s, time.monotonic() - heard_at)
-                heard_at, self.final = time.monotonic(), max(self.final or 0, self.head.old_before)
                 for key, value in update.entries.items():
                     is_result = value and key.startswith(published.RESULTS_PREFIX)
                     if is_result and published.decode_result(value).state == "final":
                         self._finals.add(published.epoch_of(key))
+                if not (head := update.entries.get(published.HEAD_KEY)):
+                    continue
+                self.head = published.decode_head(head)
+                self.longest_gap_s = max(self.longest_gap_s, time.monotonic() - heard_at)
+                heard_at = time.monotonic()
+                self.final = self.head.old_before if self.final is None else self.final
                 while self.final in self._finals:
                     self._finals.remove(self.final)
                     self.final += 1
@@ -85,6 +88,7 @@ class Beamline:
 
     def __init__(self, options, watcher):
         self.hurry_to = 0  # An epoch.
+        self.shed = None  # While the centre is away, the hits that wait for it.
         self.truth = Truth(options.seed, options.hits, options.rate)
         self._rate_hz, self._watcher = options.rate, watcher
 
@@ -107,7 +111,8 @@ class Beamline:
         current += self.first_frame(current + 1) <= saved
         ticked = time.monotonic()
         for beat in range(mark.beat + 1, 10**9):
-            ahead = min(self.hurry_to, (self._watcher.final or 0) + AHEAD_EPOCHS)
+            done = (self._watcher.final or 0) if self.shed is None else self._watcher.head.current.epoch
+            ahead = min(self.hurry_to, done + AHEAD_EPOCHS)
             due += self._rate_hz * (time.monotonic() - ticked)
             if ahead >= min(current + EPOCHS_A_STEP, self.hurry_to):
                 due = max(due, self.first_frame(min(ahead, current + EPOCHS_A_STEP)))
@@ -126,6 +131,9 @@ class Beamline:
 
     async def _save(self, log, frames):
         hits = frames[self.truth.draw(frames) < 1]
+        if self.shed is not None:
+            self.shed.append(hits)
+            hits = hits[:0]
         batches = [self.truth.frames(frames), *([self.truth.outcomes(hits)] if len(hits) else [])]
         await asyncio.gather(*(patiently(lambda records=records: log.save(records)) for records in batches))
 
@@ -211,8 +219,33 @@ class Bench:
         self._start_those_stopped([])
         await self._until_ready()
 
-    async def measure(self):
-        await self._time_restart()
+    async def time_backlog(self, log):
+        """The centre is away for so many epochs, and then answers all of their hits within a few seconds."""
+        self.beamline.shed = shed = []
+        self.beamline.hurry_to = end = self.watcher.head.current.epoch + self._options.backlog
+        await until(lambda: self.watcher.head.current.epoch >= end, 600)
+        await asyncio.sleep(RECORDS_KEPT_S + 20)
+        self._say_memory("the centre away")
+        self.beamline.shed, began, ages_s = None, time.monotonic(), []
+
+        async def answer():
+            for hits in np.array_split(np.concatenate(shed), 50):
+                await patiently(lambda hits=hits: log.save(self.beamline.truth.outcomes(hits)))
+                await asyncio.sleep(0.1)
+
+        answering = asyncio.create_task(answer())
+        while self.watcher.final < end:
+            ages_s.append(json.loads(await self._get("epochs/current"))["edge"]["age_s"])
+            await asyncio.sleep(0.1)
+        await answering
+        print(
+            f"a backlog of {self._options.backlog} epochs: final after {time.monotonic() - began:.0f} s, results fresh "
+            f"{np.mean(np.array(ages_s) <= 1):.1%} of the time, and at most {max(ages_s):.2f} s old",
+            flush=True,
+        )
+
+    async def measure(self, store):
+        await self._time_restart(store)
         await self._until_ready()
         await asyncio.sleep(self._options.settle)
         await self._time_answers()
@@ -261,12 +294,19 @@ class Bench:
                     return
             await asyncio.sleep(0.02)
 
-    async def _time_restart(self):
+    async def _time_restart(self, store):
         await asyncio.gather(*(self._supervisor.stop(node.name, kill=True) for node in self._nodes))
         self.kill_store()
         began = time.monotonic()
         self.start_store()
         self._supervisor.start_all(self._nodes)
+        # As an agent does when it opens a store that has restarted: the leases end, terms jump, and the head goes.
+        term = holder_in(await patiently(lambda: store.get("lease/ledger"))).term + 10_000
+        opening = {
+            "lease/ledger": msgspec.json.encode(Holder("nobody", term, 0, 0)),
+            published.HEAD_KEY: None,
+        }
+        await patiently(lambda: store.commit({}, opening))
         await self._until_fresh(began)
         print(f"every process killed: fresh after {time.monotonic() - began:.1f} s", flush=True)
 
@@ -348,7 +388,9 @@ async def run(cluster, options):
             try:
                 await bench.grow_to(options.past + options.epochs)
                 if options.rounds:
-                    await bench.measure()
+                    await bench.measure(store)
+                if options.backlog:
+                    await bench.time_backlog(log)
             finally:
                 bench.kill_store()
                 for task in tasks:
@@ -359,7 +401,8 @@ async def run(cluster, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"epochs": 2000, "past": 0, "rate": 40, "hits": 0.1, "settle": 20.0, "rounds": 7, "seed": 1}
+    defaults = {"epochs": 2000, "past": 0, "backlog": 0}
+    defaults |= {"rate": 40, "hits": 0.1, "settle": 20.0, "rounds": 7, "seed": 1}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--folder", type=Path, required=True, help="for the nodes' disks")

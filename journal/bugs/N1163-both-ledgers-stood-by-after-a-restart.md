@@ -11,7 +11,7 @@ Results were stale, and no node had an alarm.
 cluster on two cores, four of 22 restarts took as long, and a traced build showed no hang. The processes took 10 to over 25 s to start. The holder then
 took 2 to 20 s to read the history and renew the results. Once it handed the lease over after 10 s of that. The first run's logs are lost, so its cause is inferred.
 
-**Fix.** Only the silence: after 2 s the holder raises the alarm `takeover`. The wait is as long as before.
+**Fix.** Only the silence: after 2 s the holder raises the alarm `takeover`. Since then, only the recent epochs are renewed, 40 at once. With turns of 0.15 s the wait is 3.4 s, and it no longer grows with the shift.
 
 **Rejected, on paper.** Keeping the lease during that work. With leaders that get a turn every 0.15 s, a handover threw away 3.6 s of 6.6 s. But a ledger that is slow
 for a cause of its own would then renew a whole shift at its pace, beside a sound standby. No run in virtual time passed the lease on more than once.

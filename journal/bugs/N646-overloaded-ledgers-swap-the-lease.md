@@ -1,6 +1,6 @@
 # N646: overloaded ledgers swap the lease
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that ran benchmarks on too few cores.
 
@@ -14,4 +14,6 @@ given a turn every 0.1 s, that made five swaps in 75 s instead of six. Staying u
 [An earlier comparison](../quick-takeovers.md) found staying put no better, and a longer patience would keep a leader that is
 slow for a cause of its own.
 
-**Test.** `tests/ledger/test_handover.py`, `test_the_lease_stays_at_rest_while_leading_slows_every_ledger`, is an expected failure: five swaps in 50 s.
+**Fix.** A ledger that has been late stays patient while its successor is late too, as leader and as standby: see [the entry](../backlog-and-handovers.md).
+
+**Test.** `tests/ledger/test_handover.py`, `test_the_lease_stays_at_rest_while_leading_slows_every_ledger`, was an expected failure with five swaps in 50 s.

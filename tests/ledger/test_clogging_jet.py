@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from beamloop.api.timeline import rates
-from beamloop.ledger.publishing.publisher import Publisher
+from beamloop.ledger.leading.publisher import Publisher
 from beamloop.ledger.queries.summary import beam_time_needed_s
 from beamloop.model.records import RowFlag
 from tests.ledger.hutch import frame_records, outcome_records

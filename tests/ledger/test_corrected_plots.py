@@ -6,7 +6,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from beamloop.ledger.counting import redrawing
+from beamloop.ledger.queries import redrawing
 from beamloop.ledger.queries.messages import PlotsAnswer, PlotsQuery
 from beamloop.net.calls import Caller
 from beamloop.science.geometry.shifting import shifted

@@ -5,9 +5,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from beamloop.ledger.counting.capture_clock import Place
-from beamloop.ledger.counting.expiry import expiry_record_due
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.ledger.upkeep.expiry import expiry_record_due
 from tests.ledger.entries_by_epoch import GRID, Hand, flags
 from tests.ledger.hutch import frame_records, is_hit, outcome_records
 from tests.ledger.test_join import epoch, join_of, mark, records_of, take

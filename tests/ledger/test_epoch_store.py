@@ -11,6 +11,7 @@ from beamloop.errors import Corrupt
 from beamloop.net.disk import FolderDisk
 from beamloop.net.epoch_store import FILE_NAME, EpochStore
 from beamloop.sim.virtual.disk import VirtualDisk
+from beamloop.verdicts.shift.running_totals import RunningTotals
 
 
 class AtOnce:
@@ -93,6 +94,24 @@ def test_a_failed_save_loses_nothing():
         check(store, 21)
 
 
+def test_a_damaged_file_that_cannot_be_removed_counts_as_empty(monkeypatch):
+    def refuse(name):
+        raise OSError("read-only")
+
+    (disk := VirtualDisk()).replace(FILE_NAME, b"no database" * 100)
+    monkeypatch.setattr(disk, "remove", refuse)
+    with closing(EpochStore(disk)) as store:
+        with pytest.raises(Corrupt):
+            store.open()
+        with pytest.raises(Corrupt):
+            store.require_sound()
+        store.erase()
+        assert not store.open()
+        with pytest.raises(OSError, match="cannot be written"):
+            fill(store, 3)
+        check(store, 3)
+
+
 def test_a_flipped_bit_never_gives_a_wrong_value():
     with reopened(disk := VirtualDisk()) as store:
         fill(store, 100)
@@ -107,3 +126,17 @@ def test_a_flipped_bit_never_gives_a_wrong_value():
     assert noticed > 50
     store.erase()
     assert FILE_NAME not in disk.files
+
+
+def test_running_totals_follow_changes_in_any_block_and_a_restart(disk):
+    random, rows = np.random.default_rng(1), np.zeros((700, 2))
+    with reopened(disk) as store:
+        totals = RunningTotals(store, "totals", 2)
+        for number in [*range(0, 700, 2), 3, 400, 130]:
+            totals[number] = rows[number] = random.normal(size=2)
+            assert totals.before(np.array([700]))[0] == pytest.approx(rows.sum(axis=0))
+        asyncio.run(store.save(AtOnce()))
+    with reopened(disk) as store:
+        before = RunningTotals(store, "totals", 2).before(np.arange(701))
+    assert before[1:] == pytest.approx(rows.cumsum(axis=0))
+    assert (before[127] == before[128]).all()  # Nothing lies between neighbours, not even a rounding error.

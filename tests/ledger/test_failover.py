@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.ledger.ingest.loss_rescan import LossRescan, of_kind
 from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.recovery.final_results import FinalResults
+from beamloop.ledger.upkeep.loss_rescan import LossRescan, of_kind
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind
 from beamloop.model.results import Coverage

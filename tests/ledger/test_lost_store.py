@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
-from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.ledger.recovery import final_results
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import recall, results_in
+from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import Kind
 from beamloop.model.tags import Tagging
@@ -325,7 +325,7 @@ def test_an_epoch_that_is_not_final_keeps_its_figures(lost_after_s):
 
 @pytest.mark.parametrize("tagged", [False, True])
 def test_a_superseded_version_is_counted_again_with_its_windows_tags_and_yield(monkeypatch, tagged):
-    monkeypatch.setattr("beamloop.ledger.counting.superseded.FRAMES_AT_ONCE", RATE_HZ)
+    monkeypatch.setattr("beamloop.ledger.recovery.superseded.FRAMES_AT_ONCE", RATE_HZ)
     hutch = Hutch(ledgers=1)
     if tagged:
         hutch.epochs[0] = replace(hutch.epochs[0], tagging=Tagging(("dark", "light"), "frame", (0, 1)))

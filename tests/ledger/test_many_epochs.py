@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from beamloop.control.store import Store
 from beamloop.ledger.judging import best_setting
 from beamloop.ledger.judging.judge import Judge
-from beamloop.ledger.publishing import ledger_leader, publisher
-from beamloop.ledger.publishing.ledger_leader import LedgerLeader
+from beamloop.ledger.leading import ledger_leader, publisher
+from beamloop.ledger.leading.ledger_leader import LedgerLeader
 from beamloop.model.epochs import Epoch
 from beamloop.verdicts.shift.shift_evidence import ShiftEvidence
 from tests.ledger import hutch as hutches

@@ -13,24 +13,30 @@ from beamloop.api import epoch_lists
 from beamloop.api.feed import Feed
 from beamloop.config.members import OLD_EPOCHS_FORMAT, MemberList
 from beamloop.control.store import open_store
-from beamloop.ledger.counting import all_epochs
+from beamloop.ledger import ledger_state
+from beamloop.ledger.counting import all_epochs, epoch_join
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.judging import judge
 from beamloop.ledger.judging.judge import Judge
-from beamloop.ledger.publishing import old_results, trimming
+from beamloop.ledger.leading import trimming
+from beamloop.ledger.publishing import old_results
 from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
 from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
-from beamloop.ledger.recovery import catch_up
-from tests.ledger.hutch import Hutch
+from beamloop.ledger.recovery import catch_up, checkpointer, final_results
+from tests.ledger.hutch import Hutch, is_hit, outcome_records
 from tests.ledger.test_failover import health
 
-RECENT, EPOCHS = 4, 24
+pytestmark = pytest.mark.slow
+
+RECENT, EPOCHS = 4, 16
 
 
 @pytest.fixture(autouse=True)
 def few_recent_epochs(monkeypatch):
     monkeypatch.setattr(old_results, "RECENT_EPOCHS", RECENT)
     monkeypatch.setattr(trimming, "LEAST_EPOCHS", 1)
+    monkeypatch.setattr(ledger_state, "RECORDS_KEPT_S", 1.0)
+    monkeypatch.setattr(checkpointer, "CHECKPOINT_EVERY_S", 1.0)
     monkeypatch.setattr(all_epochs, "CACHED_OLD_EPOCHS", 2)
 
 
@@ -51,13 +57,13 @@ async def until_put_away(hutch, most=RECENT):
     async with asyncio.timeout(90):
         for name in ledgers(hutch):
             while await in_memory(hutch, name) > most:
-                await asyncio.sleep(1)
+                await asyncio.sleep(0.2)
 
 
 async def grow_old(hutch, most=RECENT):
     raise_format(hutch)
     for _ in range(EPOCHS):
-        await asyncio.sleep(0.3)
+        await asyncio.sleep(0.15)
         hutch.change()
     await until_put_away(hutch, most)
 
@@ -86,8 +92,8 @@ async def check_viewers(hutch, feed):
 
     assert await listed(0, 0, None) == list(range(len(hutch.epochs)))
     assert await listed(5, 0, 9) == [4, 5, 6, 7, 8]
-    since = hutch.seen.results[10].version
-    assert await listed(0, since, 20) == [n for n in range(20) if hutch.seen.results[n].version > since]
+    since = hutch.seen.results[6].version
+    assert await listed(0, since, 14) == [n for n in range(14) if hutch.seen.results[n].version > since]
 
 
 def test_only_recent_epochs_stay_in_the_store_and_in_memory():
@@ -117,9 +123,9 @@ def test_nothing_leaves_the_store_while_an_earlier_build_may_read_it():
 
     async def story():
         for _ in range(10):
-            await asyncio.sleep(0.3)
+            await asyncio.sleep(0.1)
             hutch.change()
-        await asyncio.sleep(8)
+        await asyncio.sleep(3)
         assert len(await stored_epochs(hutch)) == 11
 
     hutch.run(story)
@@ -147,27 +153,77 @@ def test_a_late_frame_reaches_an_old_epoch_which_is_then_put_away_again():
 
 
 @pytest.mark.parametrize("fault", ["takeover", "restart"])
-def test_a_takeover_or_a_restart_reads_no_old_epoch(monkeypatch, fault):
+def test_a_takeover_or_a_restart_does_not_go_through_the_old_epochs(monkeypatch, fault):
     hutch, touched = Hutch(), set()
     load, uphold = all_epochs.AllEpochs._load, Judge.uphold
 
     async def story():
         await grow_old(hutch)
-        compared = await hutch.ask(CompareQuery(20, 1), CompareAnswer)
+        compared = await hutch.ask(CompareQuery(10, 1), CompareAnswer)
         monkeypatch.setattr(
             all_epochs.AllEpochs, "_load", lambda epochs, n: touched.add(n) or load(epochs, n)
         )
         monkeypatch.setattr(Judge, "uphold", lambda own, it: touched.add(it.epoch) or uphold(own, it))
-        await asyncio.sleep(6)
+        await asyncio.sleep(1.5)
         for name in [hutch.active()] if fault == "takeover" else ledgers(hutch):
             hutch.world.kill(name)
             hutch.world.start(name)
-        await asyncio.sleep(8)
+        await asyncio.sleep(3)
         assert hutch.longest_stale_s() < 2
-        assert min(touched) >= EPOCHS - RECENT
-        assert await hutch.ask(CompareQuery(20, 1), CompareAnswer) == compared
-        assert (await hutch.ask(FrameQuery(1, 77), FrameAnswer)).story.state == "included"
+        # A start reads two: the first, which defines the data set, and the last, to tell another past's map.
+        assert {number for number in touched if number <= EPOCHS - RECENT} <= {0, EPOCHS - RECENT}
+        assert await hutch.ask(CompareQuery(10, 1), CompareAnswer) == compared
+        assert (await hutch.ask(FrameQuery(1, 17), FrameAnswer)).story.state == "included"
         await check_viewers(hutch, new_feed(hutch))
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_store_that_has_restarted_gets_the_recent_results_back_without_reading_the_old_ones(monkeypatch):
+    hutch, read, fits = Hutch(ledgers=1), set(), final_results.fits
+    monkeypatch.setattr(
+        final_results, "fits", lambda result, known: read.add(result.epoch) or fits(result, known)
+    )
+
+    async def story():
+        await grow_old(hutch)
+        before, version = dict(hutch.seen.results), hutch.seen.head.version
+        hutch.world.wipe("store0")
+        await hutch.restart_sealed_store()
+        await hutch.until(lambda: hutch.seen.head.version > version + 10**6)
+        assert EPOCHS - 2 in read and min(read) >= EPOCHS - 2 * RECENT
+        assert len(await stored_epochs(hutch)) == RECENT
+        assert [hutch.seen.results[n].verdict for n in range(EPOCHS)] == [
+            before[n].verdict for n in range(EPOCHS)
+        ]
+        await check_viewers(hutch, new_feed(hutch))
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_leader_takes_in_a_backlog_a_few_epochs_at_a_time(monkeypatch):
+    hutch, sizes, note = Hutch(ledgers=1), [], Judge.note
+
+    def noting(own, changes):
+        sizes.append(sum(bool(slices) for number, slices in changes.items() if number < EPOCHS - 8))
+        return note(own, changes)
+
+    async def story():
+        hutch.indexing = False
+        for _ in range(EPOCHS):
+            await asyncio.sleep(0.2)
+            hutch.change()
+        await asyncio.sleep(3)
+        monkeypatch.setattr(Judge, "note", noting)
+        frames = np.arange(hutch.epochs[EPOCHS - 8].first_frame)
+        await hutch.log.save(outcome_records(frames[is_hit(frames)]))
+        await hutch.until(
+            lambda: all(hutch.seen.results[n].state == "final" for n in range(EPOCHS - 8)), within_s=2
+        )
+        assert max(sizes) == epoch_join.BACKLOG_EPOCHS_A_FOLD
+        hutch.indexing = True
         await hutch.finish()
 
     hutch.run(story)

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from beamloop.control.epoch_map import revision_writes
 from beamloop.ledger.counting.capture_clock import Place
-from beamloop.ledger.counting.expiry import expiry_record_due
 from beamloop.ledger.counting.expiry_record import own_records
 from beamloop.ledger.publishing.published import windows_key
 from beamloop.ledger.recovery import final_results
+from beamloop.ledger.upkeep.expiry import expiry_record_due
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import VERSION_SHIFT, BatchId, Records
 from beamloop.storage.batchset import BatchSet

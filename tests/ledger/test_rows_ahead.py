@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from beamloop.adapters.winners import Winners
-from beamloop.ledger.counting import single_copies
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.recount import Counts, Recount
 from beamloop.ledger.publishing.published_high_water import result_above
 from beamloop.ledger.queries import messages
+from beamloop.ledger.upkeep import single_copies
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId, Kind

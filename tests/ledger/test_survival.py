@@ -7,7 +7,7 @@ import pytest
 
 from beamloop.control.handover import Fitness
 from beamloop.errors import Refused
-from beamloop.ledger.publishing.ledger_peers import LedgerPeers
+from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published import windows_key
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.ledger.queries import messages

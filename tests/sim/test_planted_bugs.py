@@ -17,7 +17,7 @@ from beamloop.control.store import Update
 from beamloop.edge.lane import Lane
 from beamloop.ledger.counting import kernels
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.publishing.publisher import Publisher
+from beamloop.ledger.leading.publisher import Publisher
 from beamloop.model.entries import Fact
 from beamloop.model.records import Kind
 from beamloop.net.experiment import Badge

@@ -22,7 +22,7 @@ from beamloop.api.old_epochs import OldEpochs
 from beamloop.api.result_index import ResultIndex
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
-from beamloop.ledger.publishing.age_bound import AgeBound
+from beamloop.ledger.counting.age_bound import AgeBound
 from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, Head, decode_head, epoch_of
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host

@@ -65,12 +65,12 @@ class LedgerState:
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
         self.on_take: Callable[[Lot], None] | None = None
-        self.for_viewers: list[Callable[[Lot], None]] = []  # Each is told of every counted lot.
+        self.listeners: list[Callable[[Lot], None]] = []  # Each is told of every counted lot.
         self.on_fold: Callable[[], None] | None = None
         self.backlog = Backlog(host, self.following)
         self.folded_at = host.now()
         self.batches_taken = 0
-        self.is_publishing = False  # Then no fold may take long.
+        self.folds_briefly = False  # It publishes, or must be able to take over at once.
         self._host = host
         self._window_s = cluster.detector.resend_window_s
 
@@ -105,6 +105,7 @@ class LedgerState:
         yield from (epochs[number] for number in numbers if number not in unchanged)
 
     def fold(self) -> None:
+        self.join.store.require_sound()
         self.backlog.saved_after()
         self.folded_at = self._host.now()
         if self.on_fold:
@@ -114,7 +115,7 @@ class LedgerState:
         # An expiry record may be read long before the frames that it speaks of.
         if self.following.caught_up():
             self.join.expire(self.join.expired)
-        changes = self.judge.note(self.join.fold(briefly=self.is_publishing))
+        changes = self.judge.note(self.join.fold(briefly=self.folds_briefly))
         self.unsaved.update(changes)
         for number in changes:
             self.join.entries_by_epoch.make_recent(number)
@@ -166,7 +167,7 @@ class LedgerState:
         self.batches_taken += len(lot.batches)
         self.join.take_lot(lot)
         self.old_results.take(lot.records)
-        for note in self.for_viewers:
+        for note in self.listeners:
             note(lot)
         self.lanes.note(lot.records)
         if self.on_take:

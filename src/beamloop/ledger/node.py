@@ -30,20 +30,17 @@ from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.counting import lane_watch
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.counting.expiry import keep_expiring
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
 from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.indexing.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
 from beamloop.ledger.indexing.indexing_watch import IndexingWatch, unavailable_alarm
 from beamloop.ledger.indexing.stored_hits import StoredHits
-from beamloop.ledger.ingest.loss_rescan import LossRescan
-from beamloop.ledger.ingest.losses import watch_for_losses
 from beamloop.ledger.judging import hutch_sample, verdict_state
 from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
+from beamloop.ledger.leading.ledger_leader import LedgerLeader
+from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing import old_results, published
-from beamloop.ledger.publishing.ledger_leader import LedgerLeader
-from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
 from beamloop.ledger.quality.service import QualityService
 from beamloop.ledger.queries.glimpses import Glimpses
@@ -54,6 +51,9 @@ from beamloop.ledger.queries.summary import data_set_so_far
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
 from beamloop.ledger.recovery.checkpointer import FORMAT, Checkpointer, Overtaken
+from beamloop.ledger.upkeep.expiry import keep_expiring
+from beamloop.ledger.upkeep.loss_rescan import LossRescan
+from beamloop.ledger.upkeep.losses import watch_for_losses
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
@@ -215,7 +215,7 @@ class Ledger:
         self._query_server = QueryServer(ledger_state, edge_log, lambda: tenure.active)
         self._glimpses = Glimpses(host, cluster, ledger_state, self._hutch.try_hits if self._hutch else None)
         self._live = LiveFrames(host, cluster, ledger_state, self._glimpses.last_second)
-        ledger_state.for_viewers += [self._glimpses.note, self._live.note]
+        ledger_state.listeners += [self._glimpses.note, self._live.note]
         self._completeness = CompletenessService(
             host, cluster, ledger_state, edge_log, lambda: tenure.active, self._quality.is_wanted
         )
@@ -278,7 +278,7 @@ class Ledger:
                 tasks.create_task(self._keep_advising())
             while not ledger_state.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
-            self._ready = True
+            self._ready = ledger_state.folds_briefly = True
             serve, is_failing = self._tenure.serve, self._is_failing
             await lead(host, self._store, LEASE, serve, self._ledgers, MOST_PATIENCE_S, is_failing)
 
@@ -346,9 +346,8 @@ class Ledger:
         ledger_state = self._ledger_state
         while True:
             await asyncio.sleep(lane_watch.LOOK_EVERY_S)
-            ledger_state.lanes.look(
-                ledger_state.join.entries_by_epoch, caught_up=ledger_state.following.caught_up()
-            )
+            newest = ledger_state.join.entries_by_epoch[-old_results.RECENT_EPOCHS :]
+            ledger_state.lanes.look(newest, caught_up=ledger_state.following.caught_up())
 
     async def _keep_samples_few(self) -> NoReturn:
         while True:

@@ -48,7 +48,7 @@ class Database:
     def exists(self) -> bool:
         """Whether anything was ever committed."""
         with self._reading, self._errors(reading=True):
-            if self._reader is None and self.name not in self._disk.sizes():
+            if self._closed or (self._reader is None and self.name not in self._disk.sizes()):
                 return False
             return bool(self._connected().execute("SELECT name FROM sqlite_master").fetchall())
 
@@ -97,10 +97,14 @@ class Database:
             yield portion
 
     def erase(self) -> None:
+        """If the file cannot be removed, it counts as empty, and every write fails."""
         self._disconnect()
-        for suffix in ("-wal", "-shm", ""):
-            self._disk.remove(self.name + suffix)
         self.damage = ""
+        try:
+            for suffix in ("-wal", "-shm", ""):
+                self._disk.remove(self.name + suffix)
+        except OSError:
+            self._closed = True
 
     def close(self) -> None:
         """It waits for a write that is under way, and no other can follow."""
@@ -124,7 +128,7 @@ class Database:
         try:
             with self._writing, self._errors(reading=False):
                 if self._closed:
-                    raise OSError(f"{self.name} is closed")
+                    raise OSError(f"{self.name} cannot be written")
                 self._writer = writer = self._writer or self._disk.database(self.name)
                 if not writer.in_transaction:
                     writer.execute("BEGIN")

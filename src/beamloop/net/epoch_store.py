@@ -335,6 +335,11 @@ class EpochStore:
         for (name, key), digest in hashes.items():
             self._memories[name].saved[key] = digest
 
+    def require_sound(self) -> None:
+        """Raises `Corrupt` if any read has failed. Whoever caught that may have left some work half done."""
+        if self._database and self._database.damage:
+            raise Corrupt(self._database.damage)
+
     def erase(self) -> None:
         """Remove the file. It blocks. If this store has been opened or used, go on with a new one."""
         self.database.erase()

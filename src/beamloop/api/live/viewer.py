@@ -13,7 +13,7 @@ from typing import NoReturn
 from fastapi import Response
 from msgspec.structs import replace
 
-from beamloop.api.live.drawn import draw_in_child
+from beamloop.api.live.child import draw_in_child
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.errors import BeamloopError, Unreachable

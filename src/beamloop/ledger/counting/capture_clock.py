@@ -9,7 +9,7 @@ import math
 from bisect import bisect_left, bisect_right
 from typing import NamedTuple
 
-from beamloop.ledger.publishing.age_bound import AgeBound
+from beamloop.ledger.counting.age_bound import AgeBound
 from beamloop.model.epochs import Watermark
 
 MAX_READINGS = 20_000  # When full, the older half is forgotten, and the age of their frames is unknown.

@@ -12,7 +12,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import groupby, islice, pairwise
+from itertools import groupby, pairwise
 from operator import itemgetter
 
 import numpy as np
@@ -21,7 +21,6 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.model.records import FRAME_KINDS, Records, Table
 
-MOST_EPOCHS = 400  # The newest so many are looked at, however long a lane has been silent.
 LOOK_EVERY_S = 0.25
 LEAST_SILENCE_LOOKS = 8
 USUAL_GAPS = (
@@ -173,9 +172,7 @@ class LaneWatch:
 def _absent_share(entries_by_epoch: Sequence[EpochEntries], first: Place, end: Place) -> float:
     """The absent share of the frames in the slices that end after `first`, and not after `end`. Leaps are left out."""
     captured = included = 0
-    for epoch_entries in (
-        each for each in islice(reversed(entries_by_epoch), MOST_EPOCHS) if not each.epoch.out_of_turn
-    ):
+    for epoch_entries in (each for each in reversed(entries_by_epoch) if not each.epoch.out_of_turn):
         run, begin = epoch_entries.epoch.run, epoch_entries.epoch.first_frame
         if (run, begin + epoch_entries.captured) <= first:
             break

@@ -78,6 +78,9 @@ class HutchReview:
         self._retired: MutableMapping[int, tuple[_Ends, Findings]] = store.mapping(
             "hutch retired", tuple[_Ends, Findings]
         )
+        self._counts = store.column(
+            "hutch counts", (np.int32, 2)
+        )  # The retired ones' sampled and indexed hits.
         self._tails: dict[int, tuple[int, Table]] = {}  # With the first slice of each.
         self._unsettled: set[int] = set()  # Epochs with outcomes or slices that are not tallied yet.
         self._findings: dict[int, tuple[int, Findings]] = {}  # With the window in which they were worked out.
@@ -121,6 +124,7 @@ class HutchReview:
             known.pop(number, None)
         self._restored.discard(number)
         self._unsettled.discard(number)
+        self._counts.rows(number + 1)[number] = 0
 
     def is_sampling(self, number: int) -> bool:
         return number in self._samples or number in self._restored
@@ -252,6 +256,14 @@ class HutchReview:
         self._findings[number] = window, Findings(result, report.jet_steps)
         return self._findings[number][1]
 
+    def counts(self, numbers: Table) -> Table:
+        """For each of these epochs, its sampled hits and the indexed ones among them."""
+        counts = self._counts.rows(numbers.max(initial=0) + 1)[numbers]
+        for place in np.flatnonzero(np.isin(numbers, list(self._samples))).tolist():
+            if found := self.findings(int(numbers[place])):
+                counts[place] = found.result.hits_sampled, found.result.indexed
+        return np.asarray(counts)
+
     def jet_steps(self, number: int, of_centre: tuple[JetStep, ...]) -> tuple[JetStep, ...]:
         """The steps that either review has found, each once. Only one of them may know what it did to the yield."""
         found, near = self.findings(number), 2 * self._centre.grid.window_frames
@@ -290,6 +302,7 @@ class HutchReview:
         self._review.catch_up(number)
         if findings := self.findings(number):
             self._retired[number] = self._ends(number), findings
+            self._counts.rows(number + 1)[number] = findings.result.hits_sampled, findings.result.indexed
         size = len(self._samples[number].waiting)
         start = max(size - TAIL_SLICES, 0)
         self._tails[number] = start, self._samples[number].tallies_of(start, size).copy()

@@ -1,1 +1,1 @@
-"""Turns counts into results, and commits them while this ledger holds the lease."""
+"""What is published: its form in the control store and the log, its warnings, and the rule that it never falls."""

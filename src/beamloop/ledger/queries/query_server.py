@@ -12,7 +12,7 @@ from beamloop.ledger.counting import plots
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.counting.page_cache import PLOTS_PAGE
-from beamloop.ledger.counting.redrawing import Redrawing
+from beamloop.ledger.counting.ranges import extend_ranges
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries import answers
@@ -34,6 +34,7 @@ from beamloop.ledger.queries.messages import (
     SummaryAnswer,
     SummaryQuery,
 )
+from beamloop.ledger.queries.redrawing import Redrawing
 from beamloop.ledger.queries.slices import SlicesAnswer, SlicesQuery, slices_of
 from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.ledger.queries.summary import summary_of
@@ -111,7 +112,7 @@ class QueryServer:
                 frames = frames[
                     [not self._review.is_pending(query.epoch, frame) for frame in frames.tolist()]
                 ]
-            answers.extend_ranges(ranges, frames[frames >= query.from_frame])
+            extend_ranges(ranges, frames[frames >= query.from_frame])
         if query.which == "missing":
             ranges = answers.with_gaps(epoch_entries, ranges, query.from_frame, next_frame)
         return FrameListAnswer(FrameList(query.epoch, epoch_entries.epoch.run, ranges, next_frame))

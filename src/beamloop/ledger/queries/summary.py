@@ -62,10 +62,10 @@ def indexed_and_expected(numbers: Table, judge: Judge) -> tuple[int, float]:
     )
     tried, good = refined.copy(), indexed.copy()
     # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
-    for place in np.flatnonzero((shed != 0) & (refined < ENOUGH_HITS)).tolist():
-        if judge.hutch and (found := judge.hutch.findings(int(numbers[place]))):
-            sampled = found.result.hits_sampled, found.result.indexed
-            tried[place], good[place] = max((tried[place], good[place]), sampled)
+    if judge.hutch and len(few := np.flatnonzero((shed != 0) & (refined < ENOUGH_HITS))):
+        sampled, found = judge.hutch.counts(numbers[few]).T
+        has_more = (sampled > tried[few]) | ((sampled == tried[few]) & (found > good[few]))
+        tried[few[has_more]], good[few[has_more]] = sampled[has_more], found[has_more]
     rates = np.where(tried > 0, good / np.maximum(tried, 1), indexed.sum() / max(refined.sum(), 1))
     return int(with_pixels.sum()), float((with_pixels + shed * rates + recoverable).sum())
 

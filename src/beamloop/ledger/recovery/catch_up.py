@@ -24,8 +24,6 @@ from beamloop.errors import Unreachable
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.page_cache import SAVE_AT_BYTES
-from beamloop.ledger.counting.superseded import Superseded, count_version
-from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing import reindexing
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
@@ -39,6 +37,8 @@ from beamloop.ledger.recovery import final_results, saved_results
 from beamloop.ledger.recovery.batch_merge import Merge, Reading
 from beamloop.ledger.recovery.held_results import shortfall_of
 from beamloop.ledger.recovery.stale_windows import StaleWindows
+from beamloop.ledger.recovery.superseded import Superseded, count_version
+from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.records import FRAME_KINDS, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
@@ -90,6 +90,8 @@ class CatchUp:
         self._read_to = -math.inf  # And all before this one.
         self._news: StaleWindows | None = None  # If it is known what the store's results held at the start.
         self._batches_at_first = 0
+        self._final_records = final_results.FinalRecords(ledger_state.join.store)
+        ledger_state.listeners.append(self._final_records.note)
         self._recalled = (
             False  # The store was lost, and the high-water mark has the saved copy of its results instead.
         )
@@ -169,6 +171,8 @@ class CatchUp:
             self._high_water,
             is_left_behind,
             self._join.entries_by_epoch,
+            skipped=ledger_state.reports.accepted
+            - self._final_records.of(self._join.entries_by_epoch.recent),
         )
 
     async def recount_superseded(self) -> AsyncIterator[Superseded]:

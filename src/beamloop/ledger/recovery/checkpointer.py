@@ -26,7 +26,7 @@ from beamloop.ledger.counting.page_cache import (
 )
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing import old_results
-from beamloop.ledger.publishing.published import result_key
+from beamloop.ledger.publishing.published import epoch_of, result_key
 from beamloop.ledger.publishing.published_high_water import Progress, PublishedHighWater
 from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
 from beamloop.model.records import BatchId, Table
@@ -212,6 +212,9 @@ class Checkpointer:
         So a ledger that takes over need look only at the recent ones.
         """
         ledger_state, join = self._ledger_state, self._ledger_state.join
+        # A result may have been heard before the map had its epoch.
+        old = ledger_state.old_results
+        self._high_water.note_old([key for key in self._high_water.values if epoch_of(key) in old], 0)
         end = len(join.entries_by_epoch) - old_results.RECENT_EPOCHS
         numbers = [
             n for n in sorted(join.entries_by_epoch.recent) if n < end and n in ledger_state.old_results

@@ -25,8 +25,11 @@ from beamloop.ledger.publishing.old_results import Entries, fits
 from beamloop.ledger.publishing.published import result_key, windows_key, windows_prefix
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.ledger.recovery.saved_results import in_pieces
+from beamloop.model.records import Author, BatchId, Kind
 from beamloop.model.results import Result
+from beamloop.net.epoch_store import EpochStore, StoredMapping
 from beamloop.net.host import Host
+from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.verdicts.ratios import STANDARDS
@@ -45,6 +48,33 @@ class _Record(msgspec.Struct, frozen=True, tag="final-1"):
     windows: Entries = {}  # Pages of theirs that this tenure has not saved before.
     # No epoch from this one on was shown as final by an earlier release, which may not have saved it.
     saved_from: int | None = None
+
+
+class _OfAnEpoch(msgspec.Struct):
+    epoch: int
+
+
+class _Contents(msgspec.Struct, tag="final-1"):
+    results: list[_OfAnEpoch]
+
+
+class FinalRecords:
+    """Which of the counted records hold each epoch's final results. So `recall` need not read those of old epochs."""
+
+    def __init__(self, store: EpochStore) -> None:
+        self._batches: StoredMapping[list[BatchId]] = store.mapping("final records", list[BatchId], cached=0)
+
+    def note(self, lot: Lot) -> None:
+        if (lot.records.kind, lot.records.run) == (Kind.CONTROL_LOG, Author.LEDGER):
+            with suppress(msgspec.DecodeError):
+                for result in msgspec.msgpack.decode(lot.records.rows.tobytes(), type=_Contents).results:
+                    self._batches[result.epoch] = [
+                        *self._batches.get(result.epoch, ()),
+                        BatchId(*lot.batches[0]),
+                    ]
+
+    def of(self, numbers: Iterable[int]) -> BatchSet:
+        return BatchSet.of(batch for number in numbers for batch in self._batches.get(number, ()))
 
 
 class _Saved(NamedTuple):
@@ -151,18 +181,19 @@ async def recall(
     high_water: PublishedHighWater,
     is_left_behind: Callable[[Result], bool],
     entries_by_epoch: Sequence[EpochEntries] = (),
+    skipped: BatchSet | None = None,
 ) -> set[int]:
     """Give the high-water mark the saved results. Returns the epochs of which no other result can have been shown as
     final.
 
     Only those are taken that fit this map, and that rest on these batches or have the counts of these entries. Others
     are of another past, or of lost frames. Windows are counted again, unless they are of a version that their epoch has
-    left behind.
+    left behind. The `skipped` batches are not read.
     """
     latest: dict[int, Result] = {}
     windows = defaultdict[int, list[Entries]](list)
     saved_from, left_out = len(known.epochs), set[int]()
-    async for records in read_own(host, nodes):
+    async for records in read_own(host, nodes, skipped):
         with suppress(msgspec.DecodeError):
             record = msgspec.msgpack.decode(records.rows.tobytes(), type=_Record)
             if not (is_held := record.counted <= held):

@@ -18,10 +18,10 @@ from beamloop.control.epoch_map import EpochMap
 from beamloop.control.store import Writes
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.expiry_record import own_records, read_own
-from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.publishing.old_results import Entries, fits
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, progress_in
+from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.records import Kind
 from beamloop.model.results import Result
 from beamloop.net.host import Host

@@ -17,18 +17,18 @@ from beamloop.control.handover import LAGGING_S
 from beamloop.control.lease import Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
-from beamloop.ledger.counting.single_copies import SingleCopies
 from beamloop.ledger.indexing.dispatch import Dispatcher
-from beamloop.ledger.ingest.loss_rescan import of_kind
+from beamloop.ledger.leading.leader_watch import LeaderWatch
+from beamloop.ledger.leading.ledger_peers import LedgerPeers
+from beamloop.ledger.leading.publisher import UPHELD_AT_ONCE, Publisher
+from beamloop.ledger.leading.trimming import keep_trimming
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import old_results, published
-from beamloop.ledger.publishing.leader_watch import LeaderWatch
-from beamloop.ledger.publishing.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater, progress_in
-from beamloop.ledger.publishing.publisher import UPHELD_AT_ONCE, Publisher
-from beamloop.ledger.publishing.trimming import keep_trimming
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.saved_results import ResultSaver
+from beamloop.ledger.upkeep.loss_rescan import of_kind
+from beamloop.ledger.upkeep.single_copies import SingleCopies
 from beamloop.model.records import Kind
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -93,7 +93,7 @@ class LedgerLeader:
         )
 
     async def _work(self, lease: Lease) -> None:
-        self._taking_over_since = self._host.now()
+        self._taking_over_since, self._ledger_state.folds_briefly = self._host.now(), False
         try:
             head = await self._succeed(lease)
             if restored := head is None:
@@ -105,7 +105,7 @@ class LedgerLeader:
             if restored:
                 await self._renew_results(recalled)
                 await self._repair(lease)
-            self.active = self._ledger_state.is_publishing = True
+            self.active = self._ledger_state.folds_briefly = True
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
@@ -119,7 +119,7 @@ class LedgerLeader:
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
         finally:
-            self.active = self._ledger_state.is_publishing = False
+            self.active, self._ledger_state.folds_briefly = False, True
             self._ledger_state.on_change, self._taking_over_since = None, math.inf
 
     async def _succeed(self, lease: Lease) -> published.Head | None:

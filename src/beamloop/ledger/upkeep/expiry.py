@@ -17,10 +17,10 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.expiry_record import ExpiryRecord
-from beamloop.ledger.counting.stranded_rows import StrandedRows
-from beamloop.ledger.ingest.loss_rescan import of_kind
+from beamloop.ledger.counting.ranges import extend_ranges
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.queries.answers import extend_ranges
+from beamloop.ledger.upkeep.loss_rescan import of_kind
+from beamloop.ledger.upkeep.stranded_rows import StrandedRows
 from beamloop.model.records import FRAME_KINDS
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient

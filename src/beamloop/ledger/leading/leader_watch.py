@@ -16,7 +16,7 @@ from beamloop.control.handover import (
 )
 from beamloop.control.lease import Holder
 from beamloop.control.store import Store
-from beamloop.ledger.publishing.ledger_peers import LedgerPeers
+from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.publishing.published import HEAD_KEY, Head
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.net.host import Host

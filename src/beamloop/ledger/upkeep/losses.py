@@ -18,8 +18,8 @@ import numpy as np
 
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.rules import are_candidates
-from beamloop.ledger.ingest.loss_rescan import LossRescan, frames_lost, of_kind, stored_in
 from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.upkeep.loss_rescan import LossRescan, frames_lost, of_kind, stored_in
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
 from beamloop.storage.batchset import BatchSet

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from beamloop.control.store import MAX_COMMIT_BYTES, Writes
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes
-from beamloop.ledger.counting.superseded import Superseded
 from beamloop.ledger.indexing.indexing_watch import RemoteAge
 from beamloop.ledger.judging.assessment import Shown
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
@@ -46,6 +45,7 @@ from beamloop.ledger.recovery.held_results import (
     pixels_while_unread,
     warnings_while_unread,
 )
+from beamloop.ledger.recovery.superseded import Superseded
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.results import (
     REMOTE_STALE_AFTER_S,

@@ -19,8 +19,8 @@ import numpy as np
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.ingest.loss_rescan import of_kind
 from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.entries import Mark
 from beamloop.model.records import ROW, BatchId, Kind, Records, RowFlag, Table
 from beamloop.net.host import Host

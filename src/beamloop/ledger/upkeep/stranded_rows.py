@@ -8,7 +8,7 @@ import asyncio
 from contextlib import suppress
 
 from beamloop.errors import Unreachable
-from beamloop.ledger.ingest.loss_rescan import of_kind
+from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.records import Kind, Records
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient

@@ -1,0 +1,40 @@
+# A backlog must not make current results stale, nor load move the lease
+
+## The problem
+
+When the centre came back after 20 minutes, results were stale for 22 to 59% of the time, and 29 epochs turned final in 48 s. The ledgers also took the lease
+from each other 81 times in that run ([N646](bugs/N646-overloaded-ledgers-swap-the-lease.md)).
+
+## A backlog
+
+Judging and publishing one short epoch takes about 14 ms. One fold took in all outcomes that had arrived, for however many epochs, without a pause.
+
+| Option | Outcome |
+|---|---|
+| Let the judge put epochs off | Rejected on paper. Counts would run ahead of verdicts, and results, checkpoints and the scheduler would each have to allow for that |
+| Limit what the scheduler sends | Rejected on paper. Late frames and outcomes that are already saved would not be covered |
+| **Let the rows wait.** A ledger folds the rows of at most three epochs before the newest eight at once | Rows already wait for pages and for the watermark, so nothing downstream had to change. Beyond 64 MB of waiting rows the limit is lifted, since a full ledger stops reading |
+
+Two epochs were woken for backfill every half second, which capped a backlog at four epochs a second. Now up to ten are, while they are short. At most 100 are awake.
+
+BACKLOG
+
+## The lease
+
+A ledger that had lost the lease for being late was patient for 30 s, and was then believed again because a standby has less to do. Now its patience
+lasts for as long as the leader, whoever that is, is late too, up to ten minutes. The standby's rule for taking the lease and the leader's for giving it up
+used to have a memory each. They now share one, and an earlier attempt that changed only the leader's had failed.
+
+With every leader given a turn each 0.15 s, in virtual time, there are at most three handovers in 50 s. There were five.
+
+The price: if two ledgers have both been late, and one recovers while the other leads and stays late by less than 3 s, results stay stale for up to ten minutes.
+
+After a restart of the control store, a slow ledger yielded once for each result that it renewed. It now renews 40 at once. With turns of 0.15 s, the gap in results was
+3.4 s, where 6.6 s had been measured before. That still misses 2.6 s ([N1163](bugs/N1163-both-ledgers-stood-by-after-a-restart.md)).
+
+## One rule against going backwards: what is done
+
+`merged` in `ledger/publishing/published_high_water.py` is now the one function that joins two values of a key. It serves the store, the other ledgers, the old results in the log and the API.
+The three kinds of record (`results-1`, `final-1` and `results-2`) are still written apart, and the results that are held during a rereading keep their own code.
+`results-2` is the model for one log: every ledger folds it, so nothing has to be recalled. What stands in the way is that a final result is saved before it is shown,
+so folding it into the high-water mark would show it too early.

@@ -1,0 +1,53 @@
+# Old epochs on disk
+
+## The problem
+
+A ledger kept about 45 kB of every epoch in memory, an API process 8 and the control store 6. A run of 50 minutes with 7,560 epochs showed it, and five
+shifts with a hold would have needed 13 GB. A start restored every epoch from a file of its own, and each checkpoint wrote a manifest that named them all.
+A takeover judged every old result again in the background. After a restart of the control store, the ledger read every saved result in the log, and wrote
+all of them back before the first new one. A restart took 74 s at 4,900 epochs, and by the code that was the cause.
+
+## The design
+
+| Part | What it does |
+|---|---|
+| `net/epoch_store.py` | One SQLite file with containers that replace dicts and lists by epoch. Values lie on disk behind a small cache. Sets and narrow columns stay in memory. One transaction saves all |
+| `ledger/counting/all_epochs.py` | The entries of old epochs are loaded when asked for. Any change makes an epoch recent again, so late frames and reindexing needed no code of their own |
+| `ledger/publishing/old_results.py` | Results beyond the newest 500 epochs go to the two-copy log, byte for byte. Every ledger folds those records like frames. The control store drops a key only in a commit whose progress names its record |
+| `api/old_epochs.py` | The API asks the active ledger for old results, and keeps 6 MB of them |
+
+One invariant carries the rest: **an epoch is put away only once its result has left the control store, and says all that the ledger has counted.**
+So a start, a takeover and the repair of a restarted store need look only at the recent epochs. [The agent packs the map](packed-history.md).
+
+## Options that lost
+
+All but the last two lost on paper.
+
+| Option | Why not |
+|---|---|
+| A table for each kind of fact, with SQL queries | Some fifty callers index by epoch within a fold that must not await. Containers with the old interfaces left that logic, and its tests, as they were |
+| Reading old epochs in a thread, as pages are | Every one of those callers would need a path for "not here yet". A read takes tens of microseconds, and current results never wait for one. The price: a question about an old epoch on a hanging disk holds up the loop |
+| A copy of the store in each API process | It would answer without a ledger. But a new API process would first copy 300 MB, and there would be a second protocol for catching up |
+| Taking the saved final results (`final-1`) for the old ones | They lack the published version and later changes, and an epoch that waits for the centre has none |
+| Pages of entries in files beside SQLite | That needed the counts of references, and the tidying, of the old format. In SQLite they cost no code. The price: a borrowed checkpoint is always copied whole |
+| A virtual file system for SQLite in the simulation | Python's module has none. The virtual disk runs real SQLite in memory, and a commit replaces the virtual file. So torn writes within SQLite are not simulated, but full disks, rollbacks and flipped bits are |
+| The merits and sums of the best setting's search as columns in memory | Built first. By their sizes they took 770 bytes an epoch, or 166 MB at 216,000. They now lie on disk in blocks of 128, and 90 bytes remain |
+| Every epoch competes for the best setting | The search ran once a second over all. Now the newest 1,000 steady epochs compete, and the 64 older ones with the highest certain yield. An old epoch with a lower yield can no longer beat the leader by being sharper |
+
+## Wrong guesses
+
+- `serialize()` of a database in memory does not include its open transaction. The virtual disk saved the commit before, and three tests showed it.
+- A flipped bit in a B-tree can make a row vanish without an error. So each mapping keeps its keys in a set with a checksum, and a row that should be there and is not raises `Corrupt`.
+- The first benchmark restarted a store that no agent had to open. That skipped that very path. It now makes the terms jump as an agent does.
+  The ledger then still read every record of final results, so it now keeps an index of them.
+- The plan was to reach 216,000 epochs by running fast. A ledger counts, judges and publishes about 70 short epochs a second, a third of it in the statistics.
+  So `benchmarks/ledger/made_up_history.py` repeats 640 epochs that a real ledger has counted.
+
+MEASURED
+
+## What still grows
+
+- Narrow columns and sets, by some hundred bytes an epoch. A checkpoint hashes them to find the chunks that have changed, and a few questions make one numpy pass over them.
+- If every ledger loses its disk, one reads the whole log again, and holds all epochs until it has. The first result waits for the records of old results.
+- Reindexing loads every epoch that it names at once. After a loss beyond the promise, the ledger goes through every epoch to mark the frames.
+- `audit` and `export` read all results, since they speak of all epochs.

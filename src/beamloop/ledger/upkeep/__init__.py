@@ -1,0 +1,1 @@
+"""Follows up on records that are absent, have only one copy, or are lost."""
