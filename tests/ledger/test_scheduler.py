@@ -7,6 +7,7 @@ import pytest
 
 from beamloop.ledger.indexing.scheduler import Scheduler
 from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.model.entries import Fact
 from beamloop.refine.protocol import Priority
 from tests.ledger.entries_by_epoch import GRID, Hand, flags
 
@@ -54,6 +55,19 @@ def test_backfill_gets_its_share_of_a_centre_that_frees_one_slot_at_a_time(secon
         (0, priority): pytest.approx(400 * share, abs=1),
         (1, priority): pytest.approx(400 * (1 - share), abs=1),
     }
+
+
+def test_backfill_takes_every_hit_before_most_screened_frames_and_then_those_too():
+    review, hits = VerdictState(GRID), set()
+    for number in range(2):
+        hand = Hand(review, number, 100_000 * number)
+        hits |= set(own := hand.capture(is_hit := flags(0.07, 1, number)).tolist())
+        hand.write(100_000 * number + np.flatnonzero(~is_hit), facts=Fact.TO_RECHECK.value)
+    scheduler, sent = Scheduler(review), []
+    while orders := scheduler.backfill(100):
+        sent += [frame for order in orders for frame in order.frames]
+    assert len(sent) == len(set(sent)) == 20_000 and len(own) > 600
+    assert hits <= set(sent[: len(hits) + round(0.27 * (20_000 - len(hits)))])
 
 
 def test_an_epoch_that_an_mtz_file_waits_for_is_backfilled_before_older_ones():

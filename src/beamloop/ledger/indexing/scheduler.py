@@ -8,9 +8,11 @@ urgency:
 3. backfill, oldest first. It also gets a share at each of those priorities, so that nothing can starve it.
 
 Frames that were screened out as salt or ice are sent like hits: `ledger.judging.hash_order` gives their places.
+Backfill takes those that come after every hit of their slice only when no hit is left.
 """
 
 import heapq
+import itertools
 import math
 import sys
 from collections.abc import Callable, Container, Mapping
@@ -140,14 +142,16 @@ class Scheduler:
             (it for it in self._review.samples if it not in stalled and self._can_index(it)),
             self._awaited(),
         )
-        for number in sorted(due, key=lambda it: (it not in awaited, it)):
+        numbers = sorted(due, key=lambda it: (it not in awaited, it))
+        for hits_first, number in itertools.product((True, False), numbers):
             if room <= 0 or slices_left <= 0:
                 break
             sample, frames = self._review.samples[number], list[int]()
-            for index in sample.oldest_waiting(slices_left):
+            oldest = sample.oldest_with_passed_hits if hits_first else sample.oldest_waiting
+            for index in oldest(slices_left):
                 if len(frames) == room:
                     break
-                frames += sample.take(index, room - len(frames))
+                frames += sample.take(index, room - len(frames), to_last_hit=hits_first)
                 slices_left -= 1
             if frames:
                 self.backfill_at = number, frames[-1]

@@ -20,7 +20,14 @@ import zstandard
 from msgspec.structs import astuple
 
 from beamloop.ledger.counting.rules import answered_in, are_candidates, candidates_in
-from beamloop.ledger.judging.hash_order import NO_KEY, Integers, highest_answered, next_rows, order_keys
+from beamloop.ledger.judging.hash_order import (
+    HITS_DENSER,
+    NO_KEY,
+    Integers,
+    highest_answered,
+    next_rows,
+    order_keys,
+)
 from beamloop.ledger.judging.long_epochs import KeptSlices
 from beamloop.model.entries import ENTRY, Fact, Mark
 from beamloop.model.epochs import Epoch
@@ -34,6 +41,7 @@ from beamloop.verdicts.counts.tally import GIVING_UP, TALLY, count_slice, resolu
 MAX_SENT = 100_000
 SLICES_A_SEARCH = 1024
 TAG_CHUNK_ROWS = 400
+HIT_KEYS_END = (1 << 62) // HITS_DENSER  # Only screened frames have keys from here on.
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
 _FAILED = Status.FAILED.value
@@ -108,6 +116,8 @@ class Sample:
         self._reach = np.zeros(0, _REACH)  # By row too, but of no use to another ledger.
         self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
         self._first_waiting = 0  # No slice before it has a waiting hit.
+        # The slices that may have a waiting hit which screening has passed, and the first of them.
+        self._has_passed, self._first_with_passed = np.zeros(0, np.bool_), 0
         self._stale: set[int] = set()  # Slices whose tally is out of date.
         self._holes: set[int] = set()  # Slices that may have inherited hits which nobody is indexing.
         # By slice, one for every frame: 0 is none. Kept only while one of them is in `sent`.
@@ -165,6 +175,15 @@ class Sample:
             self._first_waiting = found[0] if found else min(start, self._size)
         return found[:most]
 
+    def oldest_with_passed_hits(self, most: int) -> list[int]:
+        """Like `oldest_waiting`, without the slices in which only screened frames wait."""
+        found, start = list[int](), self._first_with_passed
+        while start < self._size and len(found) < most:
+            found += (start + np.flatnonzero(self._has_passed[start : start + SLICES_A_SEARCH])).tolist()
+            start += SLICES_A_SEARCH
+            self._first_with_passed = found[0] if found else min(start, self._size)
+        return found[:most]
+
     def has_waiting(self) -> bool:
         first = self._first_waiting
         return first < self._size and bool(self._waiting[first] > 0 or self.oldest_waiting(1))
@@ -192,7 +211,8 @@ class Sample:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         self._restore(saved)
         self.waiting[:] = _unanswered(self.epoch_entries.slices)
-        self._first_waiting = 0
+        self._first_waiting = self._first_with_passed = 0
+        self._has_passed[: self._size] = _lack_hits(self.epoch_entries.slices)
         slices = self.epoch_entries.slices[indices := self.kept.indices(self._size)]
         tallies = self.tallies
         differs = (with_screened(tallies, "unanswered") > 0) | (tallies["frames"] != slices["usable"])
@@ -220,15 +240,24 @@ class Sample:
                 self._stale.remove(index)
         self._waiting[touched] = _unanswered(slices.take(touched)) - self._pending[touched]
         self._first_waiting = min([self._first_waiting, *touched[:1].tolist()])
+        self._has_passed[touched] = _lack_hits(slices.take(touched)) & (self._waiting[touched] > 0)
+        self._first_with_passed = min([self._first_with_passed, *touched[:1].tolist()])
 
-    def take(self, index: int, count: int) -> list[int]:
-        """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
+    def take(self, index: int, count: int, *, to_last_hit: bool = False) -> list[int]:
+        """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk.
+
+        With `to_last_hit` it leaves the screened frames that come after every hit in the order.
+        """
         if (entries := self.epoch_entries.entries(index)) is None:
             return []
         first_frame = self.epoch_entries.first_frame_of(index)
         keys = order_keys(self.epoch_entries.epoch.run, first_frame, entries)
         tickets = _at_least(self._tickets.get(index, _NO_TICKETS), len(entries))
-        if not len(rows := next_rows(entries, keys, tickets, self._front, count)):
+        rows = next_rows(entries, keys, tickets, self._front, count)
+        if to_last_hit:
+            rows = rows[keys[rows] < HIT_KEYS_END]
+            self._has_passed[index] = len(rows) == count
+        if not len(rows):
             return []
         self._tickets[index], self._sent = tickets, _at_least(self._sent, self._n_sent + len(rows))
         self._keys[index] = _at_least(self._keys.get(index, _NO_TICKETS), len(entries))
@@ -237,6 +266,7 @@ class Sample:
         self._n_sent += len(rows)
         self._pending[index] += len(rows)
         self._waiting[index] -= len(rows)
+        self._has_passed[index] &= self._waiting[index] > 0
         return [first_frame + row for row in rows.tolist()]
 
     def take_inherited(self, room: int) -> list[int]:
@@ -288,6 +318,7 @@ class Sample:
         self._reach = _at_least(self._reach, rows)
         self._reach[known:] = NO_KEY
         self._pending, self._waiting = _at_least(self._pending, size), _at_least(self._waiting, size)
+        self._has_passed = _at_least(self._has_passed, size)
 
     def _reach_of(self, index: int) -> Table:
         """A view of one row. A slice that is not kept is in no tally, so nothing is remembered of it."""
@@ -381,6 +412,11 @@ def pending_hits(sent: Table) -> int:
 
 def _unanswered(slices: Table) -> Table:
     return np.asarray(candidates_in(slices) - answered_in(slices))
+
+
+def _lack_hits(slices: Table) -> Table:
+    """Whether each has a hit that screening has passed, and that has no outcome."""
+    return np.asarray(slices["hits"] - slices["recovered"] > slices["refined"] - slices["recovered_refined"])
 
 
 def _at_least(array: Table, size: int) -> Table:
