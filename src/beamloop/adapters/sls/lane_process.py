@@ -1,6 +1,7 @@
 """The process of one or more of a JUNGFRAU's lanes. They reduce frames where the ports have put them."""
 
 import asyncio
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -21,6 +22,8 @@ from beamloop.net.calls import Caller
 
 _PATIENCE_S = 86_400.0  # A batch is sent only once, so a pause must not make a lane give up on it.
 _REDIAL_S = 0.05
+# Ports go first. Frames that wait for a lane are skipped whole, but slsReceiver drops other ones for each slow port.
+_NICENESS = 5
 
 
 class LaneTask(msgspec.Struct, frozen=True):
@@ -59,4 +62,5 @@ async def _live(task: LaneTask) -> None:
 
 
 if __name__ == "__main__":
+    os.nice(_NICENESS)
     be_child(LaneTask, lambda task: f"{task.name}.{task.worker}", _live)
