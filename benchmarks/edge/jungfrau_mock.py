@@ -7,6 +7,7 @@ slsReceiver, the detector never waits: a port that falls 1,000 frames behind dro
 import os
 import select
 import socket
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -85,9 +86,9 @@ def simulate(folder, detector):
 
 def be_port(detector, port, address, words, orders):
     """Each order is an acquisition: its first number, when it begins, its rate, and its frames' places in `words`."""
-    pool, size = os.memfd_create("parts"), 2048 * detector.rows
-    for frame in words:
-        os.write(pool, frame[detector.rows * port :][: detector.rows])
+    # A file's cache has large pages, unlike shared memory. That halves the kernel's work on both sides.
+    pool, size = os.open(tempfile.gettempdir(), os.O_TMPFILE | os.O_RDWR), 2048 * detector.rows
+    os.write(pool, np.array([frame[detector.rows * port :][: detector.rows] for frame in words]))
     form = detector.header(port, _SOME_NUMBER, _SOME_INDEX, _SOME_TICKS / 1e7)
     for example, name in (_SOME_NUMBER, b"number"), (_SOME_INDEX, b"index"), (_SOME_TICKS, b"ticks"):
         form = form.replace(b"%d" % example, b"%%(%s)d" % name)

@@ -336,6 +336,18 @@ def test_a_port_that_lost_the_acquisition_before_a_first_fall_is_not_joined_with
     assert it.whole() == [0]
 
 
+@pytest.mark.parametrize("n_ports", [2, 4])
+def test_no_shot_is_saved_twice_if_half_of_the_ports_get_a_new_id_some_frames_before_the_others(n_ports):
+    bench = Bench(n_ports)
+    bench.shots(range(20))
+    bench.fields = {port: {"file_index": 1} for port in range(n_ports // 2)}
+    bench.shots(range(20, 25))
+    bench.file_index = 1
+    bench.shots(range(25, 40))
+    bench.wait(3)
+    assert [image.number for image in bench.images if image.slots] == list(range(40))
+
+
 def test_an_id_that_was_used_before_is_not_new():
     it = Bench()
     for it.file_index in 0, 1, 0, 2:

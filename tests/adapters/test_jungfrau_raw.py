@@ -4,7 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pytest
@@ -23,7 +23,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
-from beamloop.errors import BeamloopError, InputError
+from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model.records import FRAME_INFO, Kind, reduction_version
 from beamloop.net.access import folder_of
 from beamloop.science.calibration import Jungfrau, read_calibration
@@ -191,7 +191,8 @@ def test_the_gateway_stores_exact_photons_from_real_sockets_across_a_restart_of_
                         )
 
     def counts():
-        with connect(f"http://{cluster.nodes('api')[0].address}") as client:
+        results = []  # There are none until the gateway's lanes have started.
+        with suppress(Unreachable), connect(f"http://{cluster.nodes('api')[0].address}") as client:
             results = client.epochs()
         return sum(it.edge.coverage.captured for it in results), sum(it.remote.indexed for it in results)
 

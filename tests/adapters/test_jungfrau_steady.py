@@ -1,12 +1,10 @@
 """Steady stretches skip the joiner's rules. They must give the very frames that the rules give."""
 
-import math
 import os
 from random import Random
 
 import numpy as np
 import pytest
-from msgspec.structs import astuple
 
 from beamloop.adapters.sls.acquisitions import Acquisitions
 from beamloop.adapters.sls.buffer import FrameBuffer
@@ -73,7 +71,7 @@ def joined(reports, least_stretch=LEAST_STRETCH):
             first = sent[port]
             while sent[port] < len(own) and own[sent[port]][0] <= tick * TICK_S:
                 sent[port] += 1
-            joining.add(port, b"".join(report for _, report in own[first : sent[port]]))
+            joining.add(port, b"".join(report for _, report in own[first : sent[port]]), tick * TICK_S)
         has_more = True
         while has_more:
             taken, has_more = joining.take(tick * TICK_S, 16, 0)
@@ -84,15 +82,16 @@ def joined(reports, least_stretch=LEAST_STRETCH):
 
 @pytest.mark.parametrize("n_ports", [1, 2, 4])
 @pytest.mark.parametrize("seed", range(12))
-def test_steady_stretches_give_the_frames_that_the_rules_give(seed, n_ports):
+def test_steady_stretches_give_the_frames_that_the_rules_give(seed, n_ports, monkeypatch):
     reports = streams(seed, n_ports, 600, fault_rate=0.003)
-    (frames, freed, _), (expected, _, _) = joined(reports), joined(reports, math.inf)
-
-    def compared(frames):
-        """Timing decides in which of an acquisition's first frames a port that had died is waited for again."""
-        return [(frame.number, frame.number > 60 and astuple(frame)[2:]) for frame in frames]
-
-    assert compared(frames) == compared(expected)
+    frames, freed, _ = joined(reports)
+    # The rules then get the reports in the same order, which decides a tie between two halves of the ports.
+    monkeypatch.setattr("beamloop.adapters.sls.joining._steady_frames", lambda *_: 0)
+    expected, _, by_rules = joined(reports)
+    assert by_rules >= len(expected) - 10
+    assert frames == expected
+    shots = [max(frame.slots) for frame in frames if frame.slots]
+    assert shots == sorted(set(shots))
     handed = [cell for frame in frames for cell in enumerate(frame.slots) if cell[1] >= 0]
     parts = np.frombuffer(b"".join(report for own in reports for _, report in own), REPORT)
     lent = parts[(parts["event"] == Event.PART) & (parts["slot"] >= 0)][["row", "slot"]]

@@ -159,7 +159,8 @@ def call_sender(names):
     asyncio.run(names["send"](99, frames()))
 
 
-ELSEWHERE = ("tutorial", "advice", "instrument")  # The last runs in test_new_beamline.py.
+# The last two run in test_new_beamline.py and adapters/test_source.py.
+ELSEWHERE = ("tutorial", "advice", "instrument", "any-source")
 # Moves bring more hits, and the sender's made-up run would fail a later audit.
 LAST = ("api", "bluesky", "tags", "steering", "sender")
 LIVE = [*(page for page in pages_with("console", "python") if page not in ELSEWHERE + LAST), *LAST]

@@ -218,6 +218,9 @@ class Acquisitions:
             handed.slots = tuple(slots)
             self.dead_modules.note((), now)
             return
+        if slots.count(NO_ROOM) == len(slots):  # As most frames of an overload are.
+            handed.why_lost, handed.warnings = troubles.NO_ROOM, (troubles.DROPPED + troubles.NO_ROOM,)
+            return
         lacking = {
             place: why for place, slot in enumerate(slots) if (why := self._why_masked(place, slot, joined))
         }

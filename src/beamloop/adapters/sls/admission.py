@@ -9,12 +9,14 @@ late, so the lanes are then given no more than they reduce in `_QUEUE_S`.
 
 import math
 from collections import deque
+from collections.abc import Sequence
+from statistics import median_high
 
 import numpy as np
 
 from beamloop.adapters.sls.ring import SKIP_TABLE, Ring
 
-_FULL_SHARE = 7 / 8  # The rest is for the frames that arrive before the ports have been told.
+_FULL_SHARE = 3 / 4  # The rest is for the frames that arrive before the ports have been told.
 _LASTING_S, _RELIEVED_S = 1.0, 0.5
 _QUEUE_S = 0.2
 _LEAST_QUEUE_FRAMES, _MOST_SKIPPED_AHEAD = 32, 64
@@ -32,8 +34,12 @@ class Admission:
     def note_returned(self, n_frames: int, now: float) -> None:
         self._returns.append((now, n_frames))
 
-    def decide(self, newest: int, n_in_lanes: int, now: float) -> None:
-        """`newest` is the frame number that the ports have come to. Call it as often as their reports are read."""
+    def decide(self, numbers: Sequence[int], n_in_lanes: int, now: float) -> None:
+        """`numbers` has the latest frame number of each port. Call it as often as their reports are read."""
+        reach = (
+            median_high(numbers) + self._ring.layout.n_slots
+        )  # A port beyond that numbers its frames differently.
+        newest = max(number for number in numbers if number <= reach)
         step, self._newest = newest - self._newest, newest
         while self._returns and self._returns[0][0] < now - _QUEUE_S:
             self._returns.popleft()
@@ -44,6 +50,6 @@ class Admission:
             most_in_lanes = max(sum(count for _, count in self._returns), _LEAST_QUEUE_FRAMES)
         n_lent = np.count_nonzero(self._ring.lent) / self._ring.layout.n_ports
         if step > 0 and (n_in_lanes > most_in_lanes or n_lent > _FULL_SHARE * self._ring.layout.n_slots):
-            numbers = newest + 1 + np.arange(min(2 * step, _MOST_SKIPPED_AHEAD * self._ring.layout.stride))
-            self._ring.skipped[numbers % SKIP_TABLE] = numbers
+            skipped = newest + 1 + np.arange(min(2 * step, _MOST_SKIPPED_AHEAD * self._ring.layout.stride))
+            self._ring.skipped[skipped % SKIP_TABLE] = skipped
             self._skipping_since, self._skipped_at = min(self._skipping_since, now), now

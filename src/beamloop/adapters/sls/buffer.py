@@ -86,6 +86,11 @@ class FrameBuffer:
         """The highest of the frames that wait, or -1."""
         return max((number for _, number in self._waiting), default=-1)
 
+    @property
+    def awaited_ports(self) -> list[int]:
+        """Those that have not been given up."""
+        return [port for port, wait in enumerate(self._waits) if not wait.lagging]
+
     def ports_at(self, joined: Joined) -> list[int]:
         """The ports of this frame, if none has sent anything since, and all others have been given up. Else none."""
         if self._waiting or joined.position != self._joiner.front or joined.refused:

@@ -90,8 +90,7 @@ class Coordinator:
             n_clear = np.count_nonzero(self._ring.clear_at > now - _CLEAR_WITHIN_S)
             if not self._hung_up:
                 self._read_reports()
-            newest = sorted(self._numbers)[len(self._numbers) // 2]
-            self._admission.decide(newest, sum(map(self._n_frames_in, self._lent)), now)
+            self._admission.decide(self._numbers, sum(map(self._n_frames_in, self._lent)), now)
             await self._deal(now)
             is_drained = self._joining.is_empty and (self._hung_up or 2 * n_clear >= len(self._readers))
             for lane in self._waiting_lanes():
@@ -103,7 +102,7 @@ class Coordinator:
     def _read_reports(self) -> None:
         for port, read in enumerate(self._readers):
             if reports := read():
-                self._joining.add(port, reports)
+                self._joining.add(port, reports, self._host.now())
                 self._numbers[port] = int(np.frombuffer(reports, REPORT)["number"][-1]) or self._numbers[port]
 
     async def _deal(self, now: float) -> None:

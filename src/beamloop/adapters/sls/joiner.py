@@ -155,8 +155,8 @@ class Joiner:
                 # One that only has another id may prove to be of a later round, and is judged again there.
                 stretch.mismatched = part.place in acquisition.numbering.doubted
         for stretch in self.ports.stretches:
-            # Its numbers have fallen while the others go on.
-            if stretch.fell_without_id and stretch.place not in places:
+            # Its numbers have fallen or its id has changed while the others go on, so it may have these very shots.
+            if (stretch.fell_without_id or stretch.renamed) and stretch.place not in places:
                 acquisition.members.pop(stretch.place, None)
 
     def _mismatched(self, agreed: Sequence[Located]) -> Collection[int]:

@@ -5,7 +5,7 @@ them. It follows a frame that the rules have accepted, and in it each port of th
 same acquisition, the next number, all packets, and a timestamp that keeps its distance from the others'. No other port
 sends anything. One vector test shows all that. The last frame goes through the rules, which brings them up to date.
 
-Ports are never quite level. So the reports of those that are ahead are held for a moment, until the others' have come.
+Ports are never quite level. So the reports of those that are ahead are held until the others' have come.
 """
 
 import math
@@ -22,7 +22,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import Table
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
-_HELD_S = 0.06
+_SILENT_S, _LONGEST_HELD_S = 0.1, 1.0  # Reports are held no longer once a port that they wait for is silent.
 _LEVEL_TICKS = 500  # A quarter of what the rules allow.
 LEAST_STRETCH = 3  # Frames. The test costs more than it saves for fewer.
 _SAME_FIELDS = ["event", "across", "down", "row", "column", "file_index", "acquisition"]
@@ -37,6 +37,7 @@ class Joining:
         self._buffer, self._acquisitions = buffer, acquisitions
         self._held = [np.empty(0, REPORT)] * ring.layout.n_ports
         self._last_given = list(self._held)  # By port: the last report that the rules have had.
+        self._heard_at = [-math.inf] * ring.layout.n_ports
         self._accepted: Joined | None = None
         self._trouble: list[Handed] = []
 
@@ -44,9 +45,10 @@ class Joining:
     def is_empty(self) -> bool:
         return self._buffer.is_empty and not any(map(len, self._held))
 
-    def add(self, port: int, reports: bytes) -> None:
+    def add(self, port: int, reports: bytes, now: float) -> None:
         if reports:
             self._held[port] = np.frombuffer(self._held[port].tobytes() + reports, REPORT)
+            self._heard_at[port] = now
 
     def apply_rules(self) -> None:
         """Hold no report back."""
@@ -91,23 +93,25 @@ class Joining:
         return messages
 
     def _give_unless_ahead(self, now: float) -> None:
-        """Young parts that are beyond all frames in the buffer wait for a stretch, if frames come fast enough."""
+        """Parts that are beyond all frames in the buffer wait for a stretch, if frames come fast enough."""
         if max(map(len, self._held)) < self.least_stretch:
             self.apply_rules()
             return
-        newest = self._buffer.newest_number
+        newest, awaited = self._buffer.newest_number, self._buffer.awaited_ports
+        is_silent = any(
+            self._heard_at[port] < now - _SILENT_S and not len(self._held[port]) for port in awaited
+        )
+        due_at = now - (_SILENT_S if is_silent else _LONGEST_HELD_S)
+        level = min((len(self._held[port]) for port in awaited), default=0) if self._buffer.is_empty else 0
         for port, held in enumerate(self._held):
-            is_due = (
-                (held["event"] != Event.PART)
-                | (held["arrived_at"] < now - _HELD_S)
-                | (held["number"] <= newest)
-            )
-            self._give(port, int(is_due.nonzero()[0].max(initial=-1)) + 1)
-        if self._buffer.is_empty:  # No stretch has begun, so the frames that have come need the rules.
-            ports = (self._accepted and self._buffer.ports_at(self._accepted)) or range(len(self._held))
-            level = min(len(self._held[port]) for port in ports)
-            for port, held in enumerate(self._held):
-                self._give(port, level if port in ports else len(held))
+            if port not in awaited:
+                self._give(port, len(held))
+            elif len(held):
+                is_due = (
+                    (held["event"] != Event.PART) | (held["arrived_at"] < due_at) | (held["number"] <= newest)
+                )
+                # With an empty buffer no stretch has begun, so the frames that have come whole need the rules.
+                self._give(port, max(int(is_due.nonzero()[0].max(initial=-1)) + 1, level))
 
     def _give(self, port: int, count: int) -> None:
         given, self._held[port] = self._held[port][:count], self._held[port][count:]

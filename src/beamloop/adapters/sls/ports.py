@@ -28,6 +28,7 @@ class Stretch:
     number: int = -1  # The latest.
     unused_number: int = -1  # The first number that it would have had if the port's numbers had never fallen.
     fell_without_id: bool = False
+    renamed: bool = False  # Its numbers go on from the stretch before, so only its id may have changed.
     refused: bool = False  # It fell without an id, to the first number of the port's acquisition before.
     is_unique: bool = False  # The port has begun no other acquisition with this id and first number.
     has_new_id: bool = False
@@ -113,6 +114,8 @@ class Ports:
         if part.first_number > before.number:
             return stretch
         if stretch.has_new_id:
+            goes_on = stretch.first_number == before.first_number and part.frame_number > before.number
+            stretch.renamed = goes_on and not before.ended
             stretch.round = self._round_after(before, stretch.acquisition_id)
         else:
             # Ports that fall after the same acquisition stay together, so they are joined once the numbers run on.
