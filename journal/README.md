@@ -51,6 +51,10 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [A stream as a frame counter](dectris-gateway.md)
 - [Dating DECTRIS images by the detector's clock](detector-clock.md)
 - [Joining a JUNGFRAU's modules](jungfrau-gateway.md)
+- [A process for each port of a JUNGFRAU, and a shared ring](jungfrau-ring.md)
+- [Noticing a module that is a shot out of step](modules-out-of-step.md)
+- [Dating a JUNGFRAU's frames by PING](dating-by-ping.md)
+- [Several machines for one JUNGFRAU](jungfrau-machines.md)
 - [When the detector's header disagrees with the epoch](detector-header.md)
 - [A sender or counter with wrong numbers harms only itself](bad-sources.md)
 - [A step of the counter needs time or a saved frame](counter-steps.md)

@@ -113,7 +113,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N699 | S | open |
 | [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | beyond fixing |
 | [N701](N701-modules-of-different-shots.md) | 1 | open |
-| [N702](N702-dead-module-stops-verdicts.md) | 3 | open |
+| [N702](N702-dead-module-stops-verdicts.md) | 3 | fixed |
 | [N703](N703-dead-gateway-loses-its-buffer.md) | L | beyond fixing |
 | [N704](N704-backlog-from-the-first-image.md) | L | beyond fixing |
 | [N705](N705-joining-gateway-took-drift-for-delay.md) | 3 | fixed |
@@ -456,6 +456,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
 | [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed |
+| [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
 | [N2271](N2271-restarted-gateway-masked-a-restarted-receiver.md) | 2 | fixed |
 | [N2272](N2272-jitter-of-the-energy-hid-swissfels-factor.md) | 1 | fixed |
 | [N2273](N2273-dead-first-port-hid-an-hdf5-run.md) | 2 | fixed |
