@@ -53,9 +53,13 @@ from ordinary import OFFSET, helper
 def outer(x):
     return inner(x, 2) + inner(x, 3) + OFFSET
 
-with install_recorder("numba:compile") as compiles:
+with install_recorder("numba:run_pass") as passes:
     result = outer(1)
-begun = [event.data["dispatcher"].py_func.__name__ for _, event in compiles.buffer if event.is_start]
+begun = [
+    event.data["qualname"]
+    for _, event in passes.buffer
+    if event.is_start and event.data["name"].startswith("native_lowering")
+]
 print(result, begun.count("outer"), begun.count("inner"), outer.dispatcher.stats.cache_path)
 assert numba.config.CACHE_DIR.endswith("cache")
 """

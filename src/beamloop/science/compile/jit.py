@@ -5,17 +5,19 @@ announces a compilation only after it has searched the cache. So one that begins
 is made again in its turn.
 """
 
+import gc
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import wraps
 from typing import Any, TypeVar, cast
 
 import numba
 from numba.core import event
-from numba.extending import overload
 
 from beamloop.science.compile.kernel_cache import folder_for, source_digest, turn_to_compile
+from beamloop.science.compile.steps import offer_to_kernels
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -66,13 +68,13 @@ def kernel(**options: Any) -> Callable[[F], F]:
             except _OutOfTurn:
                 before = _in_turn.set(True)
             try:
-                with turn_to_compile(folder, function.__name__):
+                with turn_to_compile(folder, function.__name__), _without_collecting():
                     return dispatcher(*arguments, **keywords)
             finally:
                 _in_turn.reset(before)
 
         vars(call)["dispatcher"] = dispatcher
-        _offer_to_kernels(call, function, options)
+        offer_to_kernels(call, function, options)
         return cast(F, call)
 
     return compile_lazily
@@ -86,17 +88,22 @@ def step(**options: Any) -> Callable[[F], F]:
 
     def compile_lazily(function: F) -> F:
         source_digest(function.__globals__)  # The modules that import it will ask for this.
-        _offer_to_kernels(function, function, _USUAL | options | {"_nrt": False})
+        offer_to_kernels(function, function, _USUAL | options | {"_nrt": False})
         return function
 
     return compile_lazily
 
 
-def _offer_to_kernels(
-    name: Callable[..., Any], function: Callable[..., Any], options: dict[str, Any]
-) -> None:
-    """A kernel that calls `name` gets `function`, compiled once for all values of its constant arguments."""
-    overload(name, jit_options=options, strict=False)(lambda *_, **__: function)
+@contextmanager
+def _without_collecting() -> Iterator[None]:
+    """The compiler makes millions of objects that stay alive, and the collector would visit them again and again."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 event.register("numba:compile", _Turns())
