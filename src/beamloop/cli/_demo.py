@@ -1,6 +1,7 @@
 """Runs the demo. The simulated instrument has the event loop; the view and the tour are clients, in threads."""
 
 import asyncio
+import os
 import shutil
 import signal
 import sys
@@ -17,6 +18,7 @@ from beamloop.cli._live import LiveView
 from beamloop.cli._options import cluster_folder
 from beamloop.cli._progress import showing_progress
 from beamloop.errors import InputError, Unreachable
+from beamloop.science.compile.kernel_cache import NOTES_VARIABLE, progress_in
 from beamloop.sim.demo import CORES_FOR_AN_ARCHIVE, TOUR, demo_scenario, simulated_beamline
 
 MAX_DATA_BYTES = 20 << 30  # At the edge, and as much again in an archive.
@@ -39,14 +41,16 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
     scenario = demo_scenario()
     console.print(
         f"Simulating {scenario.detector.rate_hz:,.0f} frames/s for {scenario.nodes.edge} edge nodes, in {folder}.\n"
-        "The first start compiles the kernels, which takes about two minutes on two cores. Later starts take seconds."
+        "The first start compiles the kernels, which takes about a minute on two cores. Later starts take seconds."
     )
     async with AsyncExitStack() as running:
         with showing_progress("Starting") as show:
-            began_s = time.monotonic()
+            began_s, notes = time.monotonic(), folder / ".compile-notes"
+            os.environ[NOTES_VARIABLE] = str(notes)
+            running.callback(notes.unlink, missing_ok=True)
 
             def progress(words: str) -> None:
-                show(f"{time.monotonic() - began_s:3.0f} s  {words}")
+                show(f"{time.monotonic() - began_s:3.0f} s  {progress_in(notes)}{words}")
 
             url = await running.enter_async_context(simulated_beamline(scenario, folder, port, progress))
             client = running.enter_context(connect(url))

@@ -24,6 +24,7 @@ import xxhash
 from llvmlite import binding
 
 TURN_PATIENCE_S = 30.0  # Without a sign of life from the process whose turn it is, which may be paused.
+NOTES_VARIABLE = "BEAMLOOP_COMPILE_NOTES"  # It names a file in which processes note what they compile.
 
 _KEEP_OUTDATED_S = 24 * 3600  # A process that was started before an upgrade may still use such a folder.
 _digests: dict[str, str] = {}
@@ -84,7 +85,25 @@ def turn_to_compile(folder: Path, name: str) -> Iterator[None]:
         with suppress(OSError):  # Without a lock, compiling only takes longer.
             if _wait_for(lock := turn.enter_context((folder / f"{name}.lock").open("ab")).fileno()):
                 turn.enter_context(_showing_life(lock))
+        module = folder.name.partition("-")[0]
+        _note(f"began {module} {name}")
+        turn.callback(_note, f"ended {module} {name}")
         yield
+
+
+def _note(line: str) -> None:
+    if path := os.environ.get(NOTES_VARIABLE):
+        with suppress(OSError), Path(path).open("a") as notes:
+            print(line, file=notes)
+
+
+def progress_in(notes: Path) -> str:
+    """Words for the user on the kernels that these notes name. Empty if nothing had to be compiled."""
+    lines = notes.read_text().splitlines() if notes.exists() else []
+    ended = {line.removeprefix("ended ") for line in lines if line.startswith("ended ")}
+    begun = {line.removeprefix("began ") for line in lines if line.startswith("began ")}
+    under_way = ", ".join(sorted({kernel.split()[0] for kernel in begun - ended}))
+    return f"Kernels compiled: {len(ended)}{f', and now {under_way}' * bool(under_way)}. " * bool(begun)
 
 
 def _wait_for(lock: int) -> bool:
