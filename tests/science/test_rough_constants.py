@@ -1,13 +1,15 @@
 """The passes that use one-byte constants must give what the exact constants give, on any detector."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from beamloop.science.calibration import Calibration
-from beamloop.science.geometry import tiled_geometry
+from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.science.pixels import MASKED, decompress
 from beamloop.science.reducer import Reducer
-from tests.science.frames import add_spots, match, numbered, scattered
+from tests.science.frames import add_spots, detector, match, numbered, scattered
 
 SHAPE = (200, 250)
 
@@ -77,3 +79,25 @@ def test_bright_spots_on_both_sides_of_a_flagged_gap_stay_two():
     frame[96:105] = 65535
     (peaks,) = Reducer(tiled_geometry(SHAPE, 0.1, 100, 9000)).find_peaks([frame])
     assert match(peaks, at)[0].max() < 0.5
+
+
+@pytest.mark.parametrize("dtype", ["i4", "u4"])
+@pytest.mark.parametrize("lines", [{}, {"flag_morethan": 40_000}, {"flag_lessthan": 2}, {"flag_equal": 3}])
+@pytest.mark.parametrize("other_gain", [1, 1.25, 3])
+def test_counts_of_32_bits_are_stored_as_their_floats_would_be(dtype, lines, other_gain):
+    rng, plain = np.random.default_rng(0), detector(128, (2, 2))
+    panels = (replace(plain.panels[0], adu_per_photon=other_gain), *plain.panels[1:])
+    geometry = parse_geometry(replace(plain, panels=panels).text(**lines))
+    counts = rng.poisson(3, geometry.shape)
+    counts.flat[rng.choice(counts.size, 80)] = np.repeat(
+        [16383, 16384, 32767, 32768, 65534, 65535, 65536, 2**20], 10
+    )
+    gaps, mask = rng.random((2, *geometry.shape)) < 0.01
+    reducer = Reducer(geometry, mask=mask)
+    whole, real = (
+        reducer.reduce_keeping_pixels(1, [frame], numbered(1)).bulk
+        for frame in (np.where(gaps, -1, counts).astype(dtype), np.where(gaps, np.nan, counts).astype("f4"))
+    )
+    for with_hidden in False, True:
+        stored = [decompress(blob, geometry.shape, with_hidden=with_hidden) for blob in (whole, real)]
+        assert np.array_equal(*stored)

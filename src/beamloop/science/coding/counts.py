@@ -15,12 +15,14 @@ from beamloop.science.compile.simd import (
     as_words,
     bits,
     larger,
+    load_narrowed,
     load_words,
     lowest_bit,
     magnitude,
     multiply_high,
     outside,
     places,
+    prefetch,
     rounded,
     store,
     where,
@@ -47,6 +49,7 @@ MOST_CODED = 2**14 - 1
 
 _MOST_ROUGH = 253  # Photons. More would not fit 16 bits with their fraction.
 _CHUNK = 4096  # Pixels.
+_NO_COUNT = 0xFFFF  # From `load_narrowed`.
 
 
 class Band(NamedTuple):
@@ -117,6 +120,7 @@ def count_photons(
     )
     usual = conversion.factor == 1 and not len(conversion.drift.by_module)
     rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
+    narrowed_until = n_pixels & -WORDS if usual and _are_counts(frame, conversion, rough) else 0
     codes, large, unsure_at = band
     pedestals, gains, shift, gain_step, gain_origin = (
         rough.pedestal,
@@ -140,6 +144,9 @@ def count_photons(
                 prefetch_constants(conversion, pixel)
                 prefetch_constants(conversion, pixel + WIDTH)
                 unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
+        if first < narrowed_until:
+            rough_end = min(end, narrowed_until)
+            n_unsure = _narrow(frame.wide[first + moved :], conversion, rough, start, first, rough_end, band)
         for pixel in range(rough_end, end, WORDS):
             unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
         for pixel in unsure_at[:n_unsure]:
@@ -148,6 +155,38 @@ def count_photons(
             store(codes, pixel - start, as_words(low, high))
         if unmasked.differs:  # It is done for each chunk, since a frame in planes has only one at hand.
             _add_hidden(unmasked, band, start, first, end, hidden)
+
+
+@step(forceinline=True)
+def _are_counts(frame: Raw, conversion: Conversion, rough: Rough) -> bool:
+    """Whether the frame has 32 bits, and its value is the count wherever the gain's code is 1."""
+    is_unit = rough.gain_origin + rough.gain_step == 2.0 ** (16 + FRACTION_BITS - rough.shift)
+    is_plain = not (len(conversion.pedestal) or len(conversion.bad_values) or conversion.drift.offset)
+    return bool(
+        len(frame.wide)
+        and is_plain
+        and is_unit
+        and rough.gain_error == 0
+        and 0 <= conversion.lowest <= conversion.highest
+    )
+
+
+@step(forceinline=True)
+def _narrow(
+    counts: Array, conversion: Conversion, rough: Rough, start: int, first: int, end: int, band: Band
+) -> int:
+    """Fill in the codes of these `counts`, from pixel `first` to `end`. Returns how many vectors it lists as unsure."""
+    least, most = math.ceil(conversion.lowest), min(math.floor(conversion.highest), MOST_CODED)
+    n_unsure = 0
+    for pixel in range(first, end, WORDS):
+        prefetch(counts, pixel - first + _CHUNK)
+        prefetch(counts, pixel - first + _CHUNK + WIDTH)
+        value = load_narrowed(counts, pixel - first, least, 2**31 - 1)
+        known = (load_words(rough.pedestal, pixel) != 0) & (value != _NO_COUNT)
+        store(band.codes, pixel - start, where(known, value, MASKED_CODE))
+        if bits((above(value, most) & known) | (load_words(rough.gain, pixel) != 1)):
+            band.unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
+    return n_unsure
 
 
 @step(forceinline=True)
@@ -166,7 +205,7 @@ def _add_hidden(unmasked: Unmasked, band: Band, start: int, first: int, end: int
             left ^= masked << half
             while unmasked.group_starts[group] < pixel:
                 group += 1
-            codes = _coded(unmasked_photons(unmasked, pixel, group), hidden.lanes, 0)
+            codes = _coded(unmasked_photons(unmasked, pixel, group, masked), hidden.lanes, 0)
             store_chosen(hidden.codes, n_codes, as_words(codes, codes), masked)
             n_codes += count_true(masked)
             large = masked & bits(codes == LARGE_CODE)

@@ -358,9 +358,14 @@ def unmasked_frame(unmasked: Unmasked, number: int, own_ev: float, drift: Drift)
 
 
 @step(forceinline=True)
-def unmasked_photons(unmasked: Unmasked, pixel: int, group: int) -> Lanes:
-    """For one frame's 16 pixels from `pixel` on. `group` is the first that does not start before them."""
+def unmasked_photons(unmasked: Unmasked, pixel: int, group: int, wanted: int) -> Lanes:
+    """For those of 16 pixels from `pixel` on that have a bit in `wanted`.
+
+    `group` is the first that does not start before them.
+    """
     raw, drift = raw_lanes(unmasked.frames, pixel), unmasked.conversion.drift
+    if not wanted & bits(raw >= unmasked.conversion.lowest):
+        return filled(np.nan)  # As in the gaps of a photon counter. Their constants would come from memory.
     if unmasked.group_starts[group] != pixel:
         return to_photons(raw, unmasked.conversion, pixel)
     photons = to_photons(raw, unmasked.in_groups, group * WIDTH)

@@ -18,7 +18,6 @@ from beamloop.science.compile.simd import (
     aligned_zeros,
     bits,
     filled,
-    lane,
     larger,
     load,
     load_clipped,
@@ -174,7 +173,14 @@ def _add_up(
                 rings = load_clipped(radial, pixel)
                 # A neighbour in the array that lies at quite another radius is on another panel.
                 wanted = (places() < end - x) & (magnitude(rings - middle) <= width)
-                mean, variance = _background_at(rings, wanted, background, blocks.looked_up)
+                # Taken from the lanes, these two would come too late for the look-up that waits for them.
+                ends = (
+                    radial[np.uint64(y), np.uint64(x)]
+                    + radial[np.uint64(y), np.uint64(min(x + WIDTH, end) - 1)]
+                )
+                mean, variance = _background_at(
+                    rings, np.int64(ends) >> 1, wanted, background, blocks.looked_up
+                )
                 excess = to_photons(raw_lanes(frame, pixel), conversion, pixel) - mean
                 known = wanted & (excess == excess)
                 excess = where(known, excess, 0)
@@ -187,10 +193,12 @@ def _add_up(
 
 
 @step(forceinline=True)
-def _background_at(rings: Lanes, wanted: Lanes, background: Background, room: Array) -> tuple[Lanes, Lanes]:
+def _background_at(
+    rings: Lanes, middle: int, wanted: Lanes, background: Background, room: Array
+) -> tuple[Lanes, Lanes]:
     """Mean and variance of the wanted lanes. Within a panel, sixteen pixels in a row span at most sixteen bins."""
     mean, variance = background.mean, background.variance
-    first = int(lane(rings, 0) + lane(rings, WIDTH - 1)) // 2 - (WIDTH // 2 - 1)
+    first = middle - (WIDTH // 2 - 1)
     first = 0 if first < 0 else first if first < len(mean) - WIDTH else len(mean) - WIDTH
     bins = rings - first
     if not bits(wanted & ((bins < 0) | (bins >= WIDTH))):

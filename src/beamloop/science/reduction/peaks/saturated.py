@@ -11,6 +11,9 @@ from beamloop.science.reduction.photons import Conversion, Raw, raw_lanes, to_ph
 _LEAST_PHOTONS = 1000.0  # Of a piece. Fainter peaks on both sides of flagged pixels are two spots.
 _WIDEST_PIXELS = 16.0
 _RIM_PIXELS = 2.0  # A piece lies this near to the flagged pixels.
+_RIM_ROUNDED = (
+    3  # From the pixel nearest to the piece, to the farthest that `_share_a_patch` asks about first.
+)
 
 
 @step()
@@ -19,6 +22,8 @@ def join_saturated(frame: Raw, conversion: Conversion, shape: tuple[int, int], f
     for one in range(len(found)):
         peak, pieces = found[one], 1
         if peak["intensity"] < _LEAST_PHOTONS or peak["shape"] == Shape.NOTHING.value:
+            continue
+        if not _is_beside_flags(frame, conversion, shape, peak["fs"], peak["ss"]):
             continue
         for _ in range(2):  # From the middle, it also reaches the pieces that lay beside it.
             for other in range(len(found)):
@@ -35,6 +40,18 @@ def join_saturated(frame: Raw, conversion: Conversion, shape: tuple[int, int], f
                     peak["shape"], piece["shape"] = Shape.SPOT.value, Shape.NOTHING.value
             if pieces == 1:
                 break
+
+
+@step()
+def _is_beside_flags(
+    frame: Raw, conversion: Conversion, shape: tuple[int, int], fs: float, ss: float
+) -> bool:
+    """If not, this peak shares a patch with no other, and need not be compared with them all."""
+    row, left = round(ss + 0.0), max(min(round(fs + 0.0), shape[1] - 1) - _RIM_ROUNDED, 0)
+    for near in range(row - _RIM_ROUNDED, row + _RIM_ROUNDED + 1):
+        if _too_high(frame, conversion, min(max(near, 0), shape[0] - 1) * shape[1] + left):
+            return True
+    return False
 
 
 @step()
@@ -64,6 +81,12 @@ def _share_a_patch(
 @step()
 def _is_too_high(frame: Raw, conversion: Conversion, shape: tuple[int, int], fs: float, ss: float) -> bool:
     pixel = min(max(round(ss), 0), shape[0] - 1) * shape[1] + min(max(round(fs), 0), shape[1] - 1)
+    return bool(_too_high(frame, conversion, pixel) & 1)
+
+
+@step(forceinline=True)
+def _too_high(frame: Raw, conversion: Conversion, pixel: int) -> int:
+    """A bit for each of 16 pixels that is flagged as saturated."""
     raw = raw_lanes(frame, pixel)
     photons = to_photons(raw, conversion, pixel)
-    return bool(bits(raw > conversion.highest) & ~bits(photons == photons) & 1)
+    return int(bits(raw > conversion.highest) & ~bits(photons == photons))
