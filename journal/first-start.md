@@ -46,3 +46,25 @@ once for callers that are inlined and once for the others: the reducer's first c
 |---|---|
 | Do without the option `_nrt=False` | Counting references made 256 x 256 frames eight times slower: 665 microseconds against 75 to 90. It stays. numba shows it in the docstring of `register_jitable`, and numba now has an upper bound |
 | Overloads for the kernels with `inline="always"` too | numba warns that its own checks fail. They are plain dispatchers |
+
+## Compiling a step only as a part of its kernel
+
+**Problem.** The reducer had grown to 80 s of compiling, and the first demo to two minutes. Timers around numba's phases showed that 65 of 104 s (on a busy machine) were LLVM's.
+numba optimises each function together with all that it calls, and makes machine code of it. With steps six deep, the innermost were optimised and turned into machine code six times, and only the kernel's own code ever runs.
+
+`science/compile/steps.py` now keeps a step as unoptimised code for its callers to take in. The table has one run each, in seconds of CPU on a busy AMD EPYC. Runs of one version differed by up to a fifth.
+
+| Change, added in turn | The reducer's first compilation |
+|---|---|
+| Before | 104 |
+| Steps are neither optimised as a module nor made into machine code | 64 |
+| What an inlined step calls is no longer inlined too, so it has one copy | 63, at a busier moment |
+| The garbage collector rests while a kernel compiles | 50 |
+| Not kept: no passes on single functions either | 55. The kernel's own optimisation grew by more than that saved |
+
+Rows, peaks and stored pixels are the same, by the digests of `benchmarks.edge.reduction`, and its times moved by less than its rounds do.
+
+**The price** is two private methods of numba's code library, and its `compile_extra`. The section above had just rid us of such things. numba has an upper bound, and a change there would fail every test at once, or only bring the old time back.
+Half of what is left is numba's typing and lowering in Python, which no option shortens.
+
+**Progress.** A process notes each turn that it takes in a file that `BEAMLOOP_COMPILE_NOTES` names. The demo sets that, and shows how many kernels are done and which are under way. It gives no percentage, since the number of kernels depends on the roles.

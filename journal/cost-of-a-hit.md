@@ -1,0 +1,55 @@
+# What a hit costs the reducer
+
+## The problem
+
+The surge needs a hit to cost about 11 ms of CPU from the detector to two disks, and it cost 23. Of those, coding took 5.6 and the peaks 3.9. Real frames cost two to four times as much as simulated ones, and no benchmark timed their whole reduction.
+`python -m benchmarks.edge.reduction --real FOLDER` now does, beside a plain read of the frame. It prints a digest of the rows, peaks and stored pixels, and no change here altered one.
+
+## Where the time goes
+
+`perf` sampled one core of a busy AMD EPYC with AVX-512, and the samples were added up by loop. A call had one frame, so Python's share is higher than in a lane, which reduces whole blocks.
+
+| Share of a simulated hit | % | Bound by |
+|---|---|---|
+| The two loops of rANS | 19 | About 36 vector operations for 32 pixels |
+| Cutting tiles, choosing levels, sampling, finding symbols, preparing tables | 15 | The second cache, and scalar code |
+| Calibrating | 12 | 34 instructions for 32 pixels |
+| Counting the masked pixels again | 6 | 12,600 scattered groups, and the search for them |
+| The sieve | 13 | Memory |
+| The background's sample, the drift, and measuring 41 peaks | 9 | |
+| Python, Zstandard, the checksum and copies | The rest | |
+
+No part is large, so no single change can halve a simulated hit.
+
+## What was tried
+
+The versions of the coder took turns in one process, 120 frames each. The figures are medians in ms, less 1.8 that this way of timing adds to each.
+
+| Change, alone | Frames | Before | After | |
+|---|---|---|---|---|
+| A photon counter's 32 bits are narrowed as integers, and not through floats | Thaumatin 0007 | 14.3 | 11.7 | Kept |
+| Each level keeps its prepared table | Simulated; thaumatin as words | 6.1; 8.3 | 6.0; 8.2 | Not kept |
+| A tile is cut, levelled and sampled while it is in the first cache | The same | 6.0; 8.2 | 6.0; 8.3 | Not kept |
+
+The last two are in `experiments/fused_tile_passes.patch`. We had guessed that those passes wait for the second cache, and they seem to be bound by their own instructions.
+
+Three more were found by the profile of thaumatin 0007, and timed only together. The share is what the profile gave that place before.
+
+| Change | Share |
+|---|---|
+| A pixel that the detector has flagged fetches no constants for its hidden count. Half a million lie in a PILATUS's gaps | 6% |
+| Pieces of a saturated spot are looked for only beside a flagged pixel | 2% |
+| The search for broad spots reads a row's first and last radial bin from memory, and does not wait to take them from a vector | Part of 4% |
+
+## What was not built
+
+**A native coder.** Its inner loop is already what C would give: the disassembly has no scalar work or spills to speak of. Two other ways to write the same bytes were counted on paper.
+States of 32 bits with the same division in float32 take about 39 vector operations for 32 pixels. An exact division by multiplying in 64 bits takes about 37. Today's takes 36.
+The trial in C that took 3.1 ms against 5.6 had fixed tables, and so none of the sampling, and it wrote another format.
+
+**Skipping the search for broad spots in rich hits.** It would save a third of their search, but it lost 43 of 1,721 peaks in an earlier trial.
+
+## A trap in timing
+
+With several copies of the package in one process, the first was 1.8 ms a call quicker, whichever version it was. The likely cause is numba's cache of argument types, since the copies' named tuples have equal names.
+A spare copy was loaded first, so that all the others paid alike.
