@@ -179,7 +179,7 @@ def _add_up(
                     + radial[np.uint64(y), np.uint64(min(x + WIDTH, end) - 1)]
                 )
                 mean, variance = _background_at(
-                    rings, np.int64(ends) >> 1, wanted, background, blocks.looked_up
+                    rings, int(np.int64(ends)) >> 1, wanted, background, blocks.looked_up
                 )
                 excess = to_photons(raw_lanes(frame, pixel), conversion, pixel) - mean
                 known = wanted & (excess == excess)
