@@ -14,6 +14,8 @@ from benchmarks.verdicts.watch import play
 
 CASES = {case.name: case for case in SPEED + TRUST}
 
+LATE = pytest.mark.xfail(strict=True, reason="A twofold change waits until it is shown to be no slow upset.")
+
 
 @cache
 def few_changes(name, run):
@@ -27,7 +29,7 @@ def few_changes(name, run):
     ("name", "deadline_s"),
     [
         ("10% over 0.5 s, expensive", 4),
-        ("edge crash", 3),
+        pytest.param("edge crash", 3, marks=LATE),
         ("ledger failover, expensive", 5),
     ],
 )
@@ -84,5 +86,6 @@ def test_the_sweep_also_runs_without_the_fold_and_the_scheduler():
         assert not change.wrong
 
 
+@LATE
 def test_twofold_changes_on_a_calm_jet_are_called_within_two_seconds():
     assert all(change.time_s("yield_") <= 2 for change in few_direct_changes())

@@ -16,7 +16,7 @@ from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.comparison import Pair, quick_signs
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import QUICK_S, Evidence
-from beamloop.verdicts.jet.upset import BRIEF_S
+from beamloop.verdicts.jet.upset import BRIEF_S, UpsetBound
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import ratios_between
 from beamloop.verdicts.shams import GAP_S, widening
@@ -115,7 +115,8 @@ def _signs(
 def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:
     """Whether an upset from the move that began this stay may outlast the newest move. Any may last `reach_s`."""
     earlier, least_s = before.evidence, DECLARED_UPSET_S if before.is_declared else UPSET_S
-    return earlier.seconds + before.gap_s - move_s < max(least_s, reach_s, earlier.wait_s)
+    wait_s = UpsetBound(earlier.wait_s, is_known=False).wait_s if before.is_declared else earlier.wait_s
+    return earlier.seconds + before.gap_s - move_s < max(least_s, reach_s, wait_s)
 
 
 def _followed(

@@ -29,9 +29,11 @@ from beamloop.verdicts.counts.empty_end import empty_end_of
 from beamloop.verdicts.counts.outcomes import SENT
 from beamloop.verdicts.counts.stoppage import stoppage_of
 from beamloop.verdicts.counts.tally import with_screened
+from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
 from beamloop.verdicts.evidence import Evidence, Step, weigh
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.shams import with_shams
 from beamloop.verdicts.shift.best import Search, finish
 from beamloop.verdicts.shift.comparability import Indexed
 from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
@@ -378,6 +380,8 @@ def _counts(epoch_entries: SampledEntries) -> tuple[int, int]:
 def warm_up() -> None:
     """Compile or load every kernel, so that the first result does not wait for them."""
     evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
+    with_shams(evidence.lessons, tallies.repeat(4), (), 1.0)
+    least_deviations(CHANGE_ODDS)
     tag_ratios(tallies, tallies)
     KeptSlices()
     compile_so_far(Stay(evidence, tallies, 1.0))

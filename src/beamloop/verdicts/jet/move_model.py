@@ -34,12 +34,15 @@ _HOLD = 0.002, 0.1, 0.02  # For each bin at whose end it may end.
 _LONGEST_HOLD = 0.002, 1.0, 0.2, 0.1  # It may also stop the hits altogether, which is a third height.
 _HEIGHTS = *HEIGHTS, 6.0
 _STEP = 0.004, 0.015, 0.015  # For each second. One right beside the move counts as part of that move.
-# By time constant, as a share of the bound's reach. The slow ones are feared only while the bound is a guess.
+# By time constant, as a share of the bound's reach.
 _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
     0.25: (0.01, 0.08, 0.04),
     0.5: (0.004, 0.02, 0.02),
 }
-_SLOW_DECAYS = {0.75: (0.002, 1.0, 0.03)}
+# Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
+_BEYOND_A_GUESS = {0.75: (0.002, 1.0, 0.03)}
+_BEYOND_A_DECLARATION = {0.75: (0.004, 0.02, 0.02), 2.5: (0.001, 0.5, 0.005)}
+_BEYOND_A_MEASUREMENT = {0.75: (0.004, 0.02, 0.02)}
 _SHAPELESS = 0.005, 0.2
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
 SHAPELESS_VARIANCE = 0.4**2  # That an upset of no particular shape adds to each bin.
@@ -112,7 +115,11 @@ def level_at_move(
     likelihood = np.exp(log_likelihood - log_likelihood.max())
     expected = likelihood * events.expected[:, None] * grid.expected[points]
     # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts.
-    fears = events.feared[:, None] * np.where(events.is_slow[:, None], grid.model.calmness[points], 1.0)
+    fears = (
+        grid.model.fear
+        * events.feared[:, None]
+        * np.where(events.is_slow[:, None], grid.model.calmness[points], 1.0)
+    )
     feared = expected + likelihood * (
         np.maximum(fears - events.expected[:, None], 0.0) * grid.expected[points]
         + events.expected[:, None] * np.maximum(grid.feared - grid.expected, 0.0)[points]
@@ -162,11 +169,12 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
             add(_LONGEST_HOLD if end == ends[-1] else _HOLD, end)
             if bound.jet_may_step and end * slice_s >= SHORTEST_PART_S:
                 add(tuple(weight * (end - start) * slice_s for weight in _STEP), 0, step_at=end)
-        for share, weights in (_DECAYS if bound.is_known else _DECAYS | _SLOW_DECAYS).items():
+        known = _BEYOND_A_MEASUREMENT if bound.risk else _BEYOND_A_DECLARATION
+        for share, weights in (_DECAYS | (known if bound.is_known else _BEYOND_A_GUESS)).items():
             if (time := share * reach) < SHORTEST_DECAY:
                 continue
             shapes.append(-np.diff(np.exp(-edges / time)) * time / np.diff(edges))
-            add(weights, min(2 * time, reach), is_slow=share in _SLOW_DECAYS)
+            add(weights, min(2 * time, reach), is_slow=share not in _DECAYS)
         rows.append((0, 0.0, *_SHAPELESS, 0, 0, reach))
     shape_of, priors, expected, feared, step_at, is_slow, lengths = np.array(rows).T
     return Events(

@@ -74,6 +74,7 @@ class WanderModel:
     times_s: dict[float, float]
     drifts: dict[float, float]  # Relative to the level.
     fresh_start: float  # The chance that a move changes the jet so that the past says nothing about it.
+    fear: float = 1.0  # A factor on how much every event at a move is feared.
 
     def __post_init__(self) -> None:
         axes = self.sizes, self.times_s, self.drifts
@@ -155,6 +156,7 @@ CRYSTALS = WanderModel(
     times_s=dict.fromkeys([0.06, 0.25, 0.8, 2.5], 1),
     drifts={0.0: 50, 0.07: 1, 0.18: 0.5, 0.45: 0.25},
     fresh_start=0.02,
+    fear=0.1,  # Their metrics are called at far higher odds, which makes up for it.
 )
 
 
