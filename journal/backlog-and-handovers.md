@@ -22,8 +22,11 @@ BACKLOG
 ## The lease
 
 A ledger that had lost the lease for being late was patient for 30 s, and was then believed again because a standby has less to do. Now its patience
-lasts for as long as the leader, whoever that is, is late too, up to ten minutes. The standby's rule for taking the lease and the leader's for giving it up
-used to have a memory each. They now share one, and an earlier attempt that changed only the leader's had failed.
+lasts for as long as the leader, whoever that is, is late too, up to ten minutes. That holds both for the standby's rule for taking the lease and for the leader's for giving it up. An earlier attempt that changed only
+the leader's had failed.
+
+A first version gave the two rules one memory. Any ledger whose tenure had ended then counted as having stood down, and was not offered the lease by a leader
+that had lost the centre. Seeds 22929 and 5000000 of the simulation found that.
 
 With every leader given a turn each 0.15 s, in virtual time, there are at most three handovers in 50 s. There were five.
 

@@ -29,7 +29,7 @@ from beamloop.verdicts.shift.shift_evidence import _COUNTERS, Span
 
 FIRST, PERIOD = BLOCK_ROWS, 5 * BLOCK_ROWS  # These epochs of the young experiment are repeated.
 STEP = 3200  # An age is a multiple of this: whole periods, blocks and pages.
-_SMALL = re.compile("digests of|kinds$|manifest$")  # Tables that have no row for each epoch.
+_SMALL = re.compile("digests of|first epochs of|kinds$|manifest$")  # Tables that have no row for each epoch.
 encode, decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 

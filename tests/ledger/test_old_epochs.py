@@ -170,8 +170,8 @@ def test_a_takeover_or_a_restart_does_not_go_through_the_old_epochs(monkeypatch,
             hutch.world.start(name)
         await asyncio.sleep(3)
         assert hutch.longest_stale_s() < 2
-        # A start reads two: the first, which defines the data set, and the last, to tell another past's map.
-        assert {number for number in touched if number <= EPOCHS - RECENT} <= {0, EPOCHS - RECENT}
+        # A start reads the last one, to tell whether the map is another past's.
+        assert {number for number in touched if number <= EPOCHS - RECENT} <= {EPOCHS - RECENT}
         assert await hutch.ask(CompareQuery(10, 1), CompareAnswer) == compared
         assert (await hutch.ask(FrameQuery(1, 17), FrameAnswer)).story.state == "included"
         await check_viewers(hutch, new_feed(hutch))

@@ -38,14 +38,14 @@ class LeaderWatch:
     def note_leading(self) -> None:
         """This ledger's tenure has just ended."""
         self._heard_at = self._heard_before_at = math.inf
-        self._peers.note_deposed()
+        self._peers.note_end_of_tenure()
 
     async def is_failing(self, holder: Holder) -> bool:
         """For `lease.lead`. Raises `Unreachable` if the store does not answer."""
         age_s = self._avoidable_age_s(holder)
         if age_s > HAND_OVER_AT_S:
             self._peers.note_late_results()
-        if self._peers.has_been_slow:
+        if self._peers.has_led_lately:
             age_s = 0.0
         self._looks = self._looks + 1 if age_s > HAND_OVER_AT_S else 0
         if self._looks < LOOKS_TO_BE_SURE or age_s <= PATIENT_HAND_OVER_AT_S:

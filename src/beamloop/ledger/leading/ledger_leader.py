@@ -13,7 +13,7 @@ from typing import NoReturn
 import msgspec
 
 from beamloop.control import epoch_map
-from beamloop.control.handover import LAGGING_S
+from beamloop.control.handover import HAND_OVER_AT_S
 from beamloop.control.lease import Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
@@ -267,7 +267,7 @@ class LedgerLeader:
                 await self._outlast(lease)
                 continue
             self._publisher.committed(writes)
-            if ledger_state.age_s(epochs - 1) > LAGGING_S:
+            if ledger_state.age_s(epochs - 1) > HAND_OVER_AT_S:
                 self._rivals.note_late_results()
             saver.note_commit(self._high_water.values, writes)
             with suppress(TimeoutError):

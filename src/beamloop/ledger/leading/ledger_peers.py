@@ -38,7 +38,7 @@ class LedgerPeers(Handover):
         super().__init__(host, addresses, fitness, edge_nodes)
         self._high_water = high_water
         self.fitness = fitness
-        self._slow_since = host.now()
+        self._led_at = self._patient_until = host.now()
 
     def register(self, router: Router) -> None:
         async def high_water(_: AskFloor, __: memoryview) -> Answer:
@@ -48,19 +48,20 @@ class LedgerPeers(Handover):
         router.call(AskFloor, high_water)
 
     @property
-    def has_been_slow(self) -> bool:
-        """Whether this ledger has lately lost the lease for being late. Then it is no better a choice than another."""
-        return self._host.now() < self._may_lag_until
+    def has_led_lately(self) -> bool:
+        """Then it looks fitter than the leader only because it has less to do."""
+        return self._host.now() < self._patient_until
 
-    def note_deposed(self) -> None:
-        self._may_lag_until = self._host.now() + PATIENT_FOR_S
+    def note_end_of_tenure(self) -> None:
+        self._led_at = self._host.now()
+        self._patient_until = self._led_at + PATIENT_FOR_S
 
     def note_late_results(self) -> None:
-        """Whoever leads is late. So if this ledger was too, the cause may not have gone."""
-        if not self.has_been_slow:
-            self._slow_since = self._host.now()
-        elif self._host.now() < self._slow_since + LONGEST_PATIENCE_S:
-            self._may_lag_until = self._host.now() + PATIENT_FOR_S
+        """Whoever leads is late. So if this ledger lost the lease for that, the cause may not have gone."""
+        if self.has_led_lately and (now := self._host.now()) < self._led_at + LONGEST_PATIENCE_S:
+            self._patient_until = now + PATIENT_FOR_S
+            if now < self._may_lag_until:  # It has stood down for being late, and goes on saying so.
+                self._may_lag_until = self._patient_until
 
     async def hear_high_waters(self) -> None:
         for packet in await self._ask(AskFloor(), FloorEntries):
