@@ -7,6 +7,7 @@ from beamloop.edge.protocol import HEARTBEAT_S, Credit, Departure, LaneState, Sh
 
 HOME = 0  # The first in the lane's order of preference.
 ARRIVES_S = 0.1  # What is heard from a node so soon after a block was sent says nothing of that block.
+ARRIVES_LATE_S = 0.75  # A full network holds up even a node's heartbeats for so long.
 
 
 @dataclass(eq=False, slots=True)
@@ -60,7 +61,8 @@ class Channel:
         return not self.troubled and now >= self.paused_until
 
     def is_heard(self, now: float) -> bool:
-        return now < self.heard_at + HEARTBEAT_S + ARRIVES_S
+        is_narrow = self.credit.shortage == Shortage.NETWORK
+        return now < self.heard_at + HEARTBEAT_S + (ARRIVES_LATE_S if is_narrow else ARRIVES_S)
 
     def lacks_our_cores(self, now: float) -> bool:
         """Whether the node would save more if the lane left it processor time."""

@@ -54,7 +54,7 @@ class Holdings:
         elif state != State.SENT:
             self._orphans.pop(block.ticket, None)
         if state in (State.RELEASED, State.EXPIRED, State.SETTLED):
-            self._replace_content(block, None)
+            self._replace_content(block, None, OVERHEAD_BYTES if state == State.RELEASED else 0)
         if state == State.SETTLED:
             del self.blocks[block.ticket]
         if state != State.RAW or block.state in (State.OFFERED, State.DEFERRED):
@@ -81,7 +81,7 @@ class Holdings:
 
     def add_record(self, block: Block, record: Packed, now: float) -> None:
         """The record takes the place of the block's pixels."""
-        self._replace_content(block, record)
+        self._replace_content(block, record, record.size_bytes + OVERHEAD_BYTES)
         block.was_reduced = True
         self.move(block, State.RECORD, now)
 
@@ -110,7 +110,9 @@ class Holdings:
             )
         if self.records:
             return self.records.oldest
-        return next(block for block in self.blocks.values() if isinstance(block.content, Packed))
+        return next(
+            block for block in self.blocks.values() if block.size_bytes and block.ticket not in self.unreduced
+        )
 
     def least_useful(self) -> Block | None:
         """Of the blocks that nobody has begun."""
@@ -120,10 +122,10 @@ class Holdings:
             return self.raw.deepest
         return self.records.oldest if self.records else None
 
-    def _replace_content(self, block: Block, record: Packed | None) -> None:
+    def _replace_content(self, block: Block, record: Packed | None, size_bytes: int) -> None:
         if self.unreduced.pop(block.ticket, None):
             self.raw_bytes -= block.size_bytes
         else:
             self.record_bytes -= block.size_bytes
-        block.content, block.size_bytes = record, record.size_bytes + OVERHEAD_BYTES if record else 0
+        block.content, block.size_bytes = record, size_bytes
         self.record_bytes += block.size_bytes
