@@ -1,6 +1,6 @@
 # N2018: hashing raw frames cost most of a machine's rate
 
-**State.** Fixed.
+**State.** Fixed. The hashes are gone, though one run since saved 6,281 frames a second, and not yet 7,200.
 
 **Rank.** 2
 
