@@ -29,7 +29,7 @@ ANY_VARIANCE = 100.0  # Of a value that could be anything.
 # `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
 # For a move. Most change a rate by a fifth to twofold, and weight on smaller changes mostly makes false calls.
-_OF_A_MOVE = np.array([(0.1, 0, 0.2), (0.42, 0.5, 0.2), (0.3, 1, 0.3), (0.14, 3.2, 0.9), (0.04, 0, 3)])
+_OF_A_MOVE = np.array([(0.07, 0, 0.2), (0.41, 0.5, 0.2), (0.34, 1, 0.17), (0.14, 3.2, 0.9), (0.04, 0, 3)])
 REVERSED_WEIGHT = 0.03  # The most that may be feared of a change in the other direction than is called.
 IDLE_SHARE = 1 / 3  # Of the moves are taken to change nothing, where a chance is given.
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.

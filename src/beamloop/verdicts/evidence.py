@@ -24,7 +24,7 @@ from beamloop.verdicts.counts.rates import hit_counts, yield_from
 from beamloop.verdicts.counts.stoppage import Stoppage
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import Standard
-from beamloop.verdicts.jet.beliefs import Memory, priors
+from beamloop.verdicts.jet.beliefs import priors
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
 from beamloop.verdicts.jet.reversals import Jump, find_jumps, followed_up
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S
@@ -148,7 +148,8 @@ def weigh(
     ages_s = (np.arange(size) - first + 0.5) * slice_s
     whole = Stretch(tallies, sent, hits, decays(ages_s), slice_s, dispersion)
     profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
-    before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=bound.seconds > 0)
+    may_upset = bound.seconds > 0 or not earlier.watched_s  # Nothing is known of what began the first stay.
+    before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=may_upset)
     places = {step.place for step in steps if step.place < size}
 
     def learn(low: int, high: int) -> Noise:
@@ -197,7 +198,7 @@ def weigh(
     upset_end = min(first + round(start.upset_s / slice_s), end - 1)
     last = whole.between(max(bounds[-2], upset_end), size).at_end(newest)
     lessons = Lessons(
-        Memory(newest.jet.beliefs.wander, mean.seconds),
+        earlier.jet.after(oldest.jet.beliefs, newest.jet.beliefs, mean.seconds),
         newest.index_rate.beliefs.wander,
         newest.resolution.beliefs.wander,
         repeat,

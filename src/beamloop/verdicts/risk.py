@@ -9,7 +9,7 @@ ALLOWED = 0.05
 # of the filters', the chance of a false call is then under 1 / odds, however often anyone looks. It is in fact three to
 # five times smaller, since only a change near the edge of what can be seen can be faked. The odds are set by that
 # measured chance. The hit rate comes first, and yield mostly errs together with it.
-ODDS = {"hit_rate": 9.0, "index_rate": 60.0, "yield": 90.0, "resolution": 60.0}
+ODDS = {"hit_rate": 8.0, "index_rate": 60.0, "yield": 90.0, "resolution": 60.0}
 # Once one of its two factors has been called, the move has an effect or the verdict is false already.
 YIELD_ODDS_AFTER_A_FACTOR = 5.0
 # All tags together, until the verdict on all frames or a changed contrast shows that the move had an effect.

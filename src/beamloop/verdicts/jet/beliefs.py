@@ -25,6 +25,9 @@ ROUGH_FEAR = 0.22
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
 UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.03, 0.003
+# Of what earlier moves did and of what the newest did, in what the next is expected to do. They add up to less than 1,
+# so that a habit fades unless it is seen again.
+EARLIER_WEIGHT, NEWEST_WEIGHT = 0.35, 0.6
 CRYSTAL_UPSET_WEIGHT = 0.001  # A move seldom upsets the indexing rate or the resolution.
 
 
@@ -35,9 +38,23 @@ class Memory(NamedTuple):
     seconds: float = (
         0.0  # How long that epoch lasted. Up to release 0.3.0 a share stood here, which does no harm.
     )
-    upsets: Floats = np.zeros(
-        24
-    )  # Unused. It is stored as an array, in which releases up to 0.6.0 have this place.
+    # The share of the recent moves that made each kind of upset. Releases up to 0.6.0 had other kinds, and read 24.
+    upsets: Floats = np.zeros(24)
+
+    @property
+    def habits(self) -> Floats:
+        """The weight that those moves add to each kind, where a stay without an upset has 1."""
+        shares = self.upsets[: len(KIND_VARIANCES)] * (KIND_VARIANCES > 0)
+        return np.asarray(shares / (1 - shares.sum()))
+
+    def after(self, at_start: "Beliefs", at_end: "Beliefs", seconds: float) -> "Memory":
+        """What the next epoch starts from, given the beliefs at both ends of one that lasted so long."""
+        # A stay that is too short to tell teaches nothing.
+        made = np.maximum(at_start.expected.sum(axis=1) - UPSET_WEIGHT, 0) * (KIND_VARIANCES > 0)
+        upsets = EARLIER_WEIGHT * self.upsets + NEWEST_WEIGHT * np.pad(
+            made, (0, len(self.upsets) - len(made))
+        )
+        return Memory(at_end.wander, seconds, upsets)
 
 
 class Beliefs(NamedTuple):
@@ -64,22 +81,30 @@ class Prior(NamedTuple):
     expected: Floats  # For each point of its grid.
     feared: Floats  # For a call. They may add up to more than 1.
     beliefs: Beliefs
+    habits: Floats = np.zeros(len(KIND_VARIANCES))
 
 
 def priors(memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool) -> list[Prior]:
     """For the three metrics, from the beliefs about their wander that the epoch before has left."""
     jet = JET.with_new_drift(memory.belief, min(memory.seconds, LONGEST_STAY_S) / NEW_DRIFT_S)
-    return _priors(may_upset, *(belief.tobytes() for belief in (jet, index_rate, resolution)))
+    return _priors(
+        may_upset, *(belief.tobytes() for belief in (memory.habits * may_upset, jet, index_rate, resolution))
+    )
 
 
 @lru_cache(maxsize=8)
 def _priors(may_upset: bool, *packed: bytes) -> list[Prior]:
-    jet, *crystals = map(np.frombuffer, packed)
-    kinds = np.where(KIND_VARIANCES, UPSET_WEIGHT if may_upset else STRAY_UPSET_WEIGHT, 1.0)[:, None]
+    habits, jet, *crystals = map(np.frombuffer, packed)
+    kinds = (
+        np.where(KIND_VARIANCES, UPSET_WEIGHT if may_upset else STRAY_UPSET_WEIGHT, 1.0)[:, None]
+        + habits[:, None]
+    )
     rough, slow = ((chances.T @ jet.reshape(len(chances), -1)).ravel() for chances in (_TO_ROUGH, _TO_SLOW))
     unchanged, fear = JET.after_move(jet), may_upset * ROUGH_FEAR * slow
     expected = unchanged + EXPECTED_SHARE * fear
-    found = [Prior(expected, unchanged + fear, Beliefs(kinds * expected, kinds * (unchanged + rough)))]
+    found = [
+        Prior(expected, unchanged + fear, Beliefs(kinds * expected, kinds * (unchanged + rough)), habits)
+    ]
     kinds = np.where(KIND_VARIANCES, CRYSTAL_UPSET_WEIGHT, 1.0)[:, None]
     for belief in map(CRYSTALS.after_move, crystals):
         found.append(Prior(belief, belief, Beliefs(kinds * belief, kinds * belief)))

@@ -324,7 +324,10 @@ class _AtMove:
         slices = slices if self.direction > 0 else slices.reversed()
         # At a stay's end nothing has been moved yet, and all its slices have taught the noise.
         weights = learned.prior[:2] if self.direction > 0 else (learnt, learnt)
-        grid, outwards = Grid(learned.model, *weights, learnt), trials[:: self.direction]
+        grid, outwards = (
+            Grid(learned.model, *weights, learnt, learned.prior.habits),
+            trials[:: self.direction],
+        )
         self._levels[learned.metric] = level_at_move(
             grid, slices, outwards, self.stretch.slice_s, self.bound, self.steps
         )

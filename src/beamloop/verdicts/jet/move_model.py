@@ -22,7 +22,7 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S, Linearised
-from beamloop.verdicts.jet.upset import HEIGHTS, UpsetBound, fit_upsets
+from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, UpsetBound, first_kind_like, fit_upsets
 from beamloop.verdicts.jet.wander import Series, WanderModel
 from beamloop.verdicts.mixture import Errors, Floats
 
@@ -41,8 +41,8 @@ _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
 }
 # Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
 _BEYOND_A_GUESS = {0.75: (0.002, 1.0, 0.03)}
-_BEYOND_A_DECLARATION = {0.75: (0.004, 0.02, 0.02), 2.5: (0.001, 0.5, 0.005)}
-_BEYOND_A_MEASUREMENT = {0.75: (0.004, 0.02, 0.02)}
+_BEYOND_A_DECLARATION = {0.75: (0.02, 0.03, 0.03), 2.5: (0.001, 0.8, 0.005)}
+_BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
 _SHAPELESS = 0.005, 0.2
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
 SHAPELESS_VARIANCE = 0.4**2  # That an upset of no particular shape adds to each bin.
@@ -81,6 +81,9 @@ class Grid(NamedTuple):
     feared: Floats
     # What the filters believe after these same slices. It only tells which points are worth the work.
     learnt: Floats
+    habits: Floats = np.zeros(
+        len(KIND_VARIANCES)
+    )  # What recent moves add to the weight of each kind of decay.
 
 
 def level_at_move(
@@ -113,16 +116,17 @@ def level_at_move(
         fit = grid.model.towards_the_move(blurred, widths_s, events.shapes[:0], points)
         log_likelihood[-1], centres[-1], variances[-1] = fit.log_likelihood, fit.level, fit.variance
     likelihood = np.exp(log_likelihood - log_likelihood.max())
-    expected = likelihood * events.expected[:, None] * grid.expected[points]
+    usual = (events.expected + grid.habits[events.kind])[:, None]
+    expected = likelihood * usual * grid.expected[points]
     # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts.
     fears = (
         grid.model.fear
         * events.feared[:, None]
-        * np.where(events.is_slow[:, None], grid.model.calmness[points], 1.0)
+        * np.where(events.is_slow[:, None], grid.model.fear * grid.model.calmness[points], 1.0)
     )
     feared = expected + likelihood * (
-        np.maximum(fears - events.expected[:, None], 0.0) * grid.expected[points]
-        + events.expected[:, None] * np.maximum(grid.feared - grid.expected, 0.0)[points]
+        np.maximum(fears - usual, 0.0) * grid.expected[points]
+        + usual * np.maximum(grid.feared - grid.expected, 0.0)[points]
     )
     total, by_length = expected.sum(), expected.sum(axis=1)[events.order].cumsum()
     upset_slices = int(events.lengths[events.order[by_length.searchsorted(total / 2)]])
@@ -148,6 +152,7 @@ class Events(NamedTuple):
     feared: Floats
     step_at: Floats  # The first slice after a step of the jet. 0 for any other event.
     is_slow: Table
+    kind: Table  # That of `upset` which is most like it. 0 unless it is a decay.
     lengths: Floats  # For so many slices it hides the level.
     order: Table  # By length.
 
@@ -156,11 +161,24 @@ class Events(NamedTuple):
 def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: float) -> Events:
     edges = np.array(bin_edges)
     shapes: list[Floats] = [np.zeros(len(edges) - 1)]
-    rows: list[tuple[float, ...]] = [(0, 0.0, 1.0, 1.0, 0, 0, 0)]
+    rows: list[tuple[float, ...]] = [(0, 0.0, 1.0, 1.0, 0, 0, 0, 0)]
 
-    def add(weights: tuple[float, ...], length: float, *, step_at: float = 0, is_slow: bool = False) -> None:
-        for height, feared in zip(_HEIGHTS, weights[1:], strict=False):
-            rows.append((len(shapes) - 1, height**2, weights[0], feared, step_at, is_slow, length))
+    def add(
+        weights: tuple[float, ...], length: float, *, step_at: float = 0, is_slow: bool = False, kind: int = 0
+    ) -> None:
+        for place, (height, feared) in enumerate(zip(_HEIGHTS, weights[1:], strict=False)):
+            rows.append(
+                (
+                    len(shapes) - 1,
+                    height**2,
+                    weights[0],
+                    feared,
+                    step_at,
+                    is_slow,
+                    kind and kind + place,
+                    length,
+                )
+            )
 
     if reach:
         ends = edges[(edges > 0) & (edges <= reach)]
@@ -174,9 +192,14 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
             if (time := share * reach) < SHORTEST_DECAY:
                 continue
             shapes.append(-np.diff(np.exp(-edges / time)) * time / np.diff(edges))
-            add(weights, min(2 * time, reach), is_slow=share not in _DECAYS)
-        rows.append((0, 0.0, *_SHAPELESS, 0, 0, reach))
-    shape_of, priors, expected, feared, step_at, is_slow, lengths = np.array(rows).T
+            add(
+                weights,
+                min(2 * time, reach),
+                is_slow=share not in _DECAYS,
+                kind=first_kind_like(time * slice_s),
+            )
+        rows.append((0, 0.0, *_SHAPELESS, 0, 0, 0, reach))
+    shape_of, priors, expected, feared, step_at, is_slow, kind, lengths = np.array(rows).T
     return Events(
         np.array(shapes),
         shape_of.astype(np.intp),
@@ -185,6 +208,7 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
         feared,
         step_at,
         is_slow > 0,
+        kind.astype(np.intp),
         lengths,
         lengths.argsort(),
     )

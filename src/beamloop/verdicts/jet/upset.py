@@ -60,6 +60,11 @@ def decays(ages_s: Floats) -> Floats:
     return np.asarray(np.exp(-np.minimum(np.maximum(ages_s, 0) / _DECAYS_S[:, None], 40)))
 
 
+def first_kind_like(time_s: float) -> int:
+    """The kind with the ordinary height whose decay is nearest to this one. The other heights follow it."""
+    return 1 + len(HEIGHTS) * int(np.abs(np.log(_DECAYS_S / time_s)).argmin())
+
+
 def fit_upsets(log_likelihood: Floats, scores: Floats, information: Floats, priors: Floats) -> Upsets:
     """From the log likelihood without an upset, and for each kind its slope and curvature with the height.
 
