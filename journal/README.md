@@ -27,6 +27,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Only the agent decides which settings apply](settings-in-force.md)
 - [What an epoch keeps, and where](epoch-setups.md)
 - [The first start on two cores](first-start.md)
+- [Constants for each storage cell](bursts.md)
+- [What a hit costs the reducer](cost-of-a-hit.md)
 
 ## Sending frames
 
@@ -80,6 +82,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [When enough edge nodes have answered](doing-without-a-rack.md)
 - [Handing a lease over for a lost path](handing-over-for-a-lost-path.md)
 - [What the code assumed of disks, etcd and NFS](outside-services.md)
+- [Old epochs and commands are packed, not dropped](packed-history.md)
 
 ## Steering
 
@@ -106,6 +109,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Ledger failover without a step backwards](ledger-failover.md)
 - [A ledger that keeps every frame, in bounded memory](ledger-memory.md)
 - [A move every 2 s](many-epochs.md)
+- [A backlog must not make current results stale, nor load move the lease](backlog-and-handovers.md)
+- [Old epochs on disk](old-epochs-on-disk.md)
 
 ## Indexing
 
@@ -137,6 +142,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Every setting competes for the best](best-setting.md)
 - [Judging and the sweep cost less](cheaper-judging.md)
 - [What real processes added to the virtual figures](verdicts-on-real-processes.md)
+- [Measuring a knob](commissioning.md)
+- [A knob's kind decides whether its verdicts wait](knob-kinds.md)
 
 ## Trials and tuning
 

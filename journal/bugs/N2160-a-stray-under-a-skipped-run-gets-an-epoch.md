@@ -17,3 +17,6 @@ lacks those of a backup and of release 0.5, so that must not leave real frames w
 **Test.** None of its own.
 
 **Rank.** 3
+
+**Seen again.** Seed 10000001, which the tests run, met it at one commit of the work after 0.6.0: the whole hutch lost its power, and a transition then listed 26 frames that never existed.
+The same seed passed at a later commit, with no fix. So any change of timing can turn `sim/seeds` red until this is cured.

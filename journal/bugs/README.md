@@ -32,7 +32,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N618 | S | open |
 | [N619](N619-stale-when-lanes-share-a-machine.md) | 3 | fixed |
 | [N620](N620-blocks-were-stored-several-times.md) | 2 | fixed |
-| [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | open |
+| [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | fixed |
 | [N622](N622-good-block-taken-for-deadly.md) | 3 | open |
 | [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | fixed |
 | [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
@@ -57,7 +57,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N643 | S | open |
 | [N644](N644-client-turned-stale-late.md) | 2 | beyond fixing |
 | [N645](N645-naming-a-dead-lane.md) | 3 | open |
-| [N646](N646-overloaded-ledgers-swap-the-lease.md) | 3 | open |
+| [N646](N646-overloaded-ledgers-swap-the-lease.md) | 3 | fixed |
 | N647 | S | open |
 | N648 | S | open |
 | [N649](N649-times-are-inferred-from-the-counter.md) | 3 | open |
@@ -432,14 +432,17 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2016](N2016-empty-frames-counted-as-blanks.md) | 3 | fixed |
 | [N2017](N2017-a-sparse-file-was-blamed-on-its-mask.md) | 3 | fixed |
 | [N2018](N2018-hashes-cost-most-of-a-machines-rate.md) | 2 | fixed |
-| [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | open |
+| [N2022](N2022-workers-starve-the-ledger.md) | 2 | fixed |
+| [N2025](N2025-simulated-drift.md) | 3 | fixed |
+| [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | fixed |
 | [N2101](N2101-a-short-stall-dropped-near-misses.md) | 2 | fixed |
 | [N2102](N2102-near-misses-of-a-lower-energy-spoilt-hit-rates.md) | 2 | fixed |
 | [N2103](N2103-near-misses-in-the-sample-of-blanks.md) | 2 | fixed |
 | [N2104](N2104-cut-off-lane-lost-two-raw-blocks.md) | 2 | fixed |
 | [N2121](N2121-a-late-halt-in-an-upgrade.md) | 3 | open |
-| N2122 | 3 | open |
+| N2122 | 3 | fixed |
 | N2123 | 3 | open |
+| [N2140](N2140-a-monitor-before-the-shutter.md) | 1 | fixed |
 | [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | open |
 | [N2161](N2161-read-only-credentials-stopped-a-machine.md) | 1 | fixed |
 | [N2162](N2162-an-edge-machine-with-a-new-disk-was-refused.md) | 2 | fixed |
@@ -449,14 +452,13 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2182](N2182-turn-during-a-rest-skipped-its-wait.md) | 2 | fixed |
 | [N2183](N2183-laser-knobs-were-refused.md) | 2 | fixed |
 | N2184 | 3 | open |
-| [N2220](N2220-advice-misses-a-jump-where-few-hits-index.md) | 1 | open |
+| [N2220](N2220-advice-misses-a-jump-where-few-hits-index.md) | 1 | fixed |
 | [N2221](N2221-trouble-that-goes-on-is-said-to-have-passed.md) | 2 | fixed |
 | N2222 | 3 | fixed |
 | N2223 | 3 | open |
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
 | [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed |
-| [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
 | [N2271](N2271-restarted-gateway-masked-a-restarted-receiver.md) | 2 | fixed |
 | [N2272](N2272-jitter-of-the-energy-hid-swissfels-factor.md) | 1 | fixed |
 | [N2273](N2273-dead-first-port-hid-an-hdf5-run.md) | 2 | fixed |
@@ -464,3 +466,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2275](N2275-halves-that-die-in-turn.md) | 3 | open |
 | N2276 | 3 | open |
 | N2277 | 3 | open |
+| [N2340](N2340-a-stale-correction-hides-weak-spots.md) | 2 | fixed |
+| [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
+| [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |
+| [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
