@@ -54,3 +54,12 @@ def test_a_worker_runs_behind_the_other_roles(role, runs_behind):
     script = f"import os; from beamloop.deploy.process import tune_for; tune_for({role!r}); print(os.nice(0))"
     niceness = int(subprocess.check_output([sys.executable, "-c", script]))
     assert (niceness >= process.WORKER_NICENESS) == runs_behind
+
+
+def test_an_edge_node_runs_ahead_of_its_own_reducers():
+    script = (
+        "import os; from beamloop.deploy.process import tune_for; from beamloop.net.computing import compute;"
+        "tune_for('edge'); print(os.nice(0), compute(os.nice, 0).result(), compute(os.sched_getscheduler, 0).result())"
+    )
+    node, reducer, policy = map(int, subprocess.check_output([sys.executable, "-c", script]).split())
+    assert node <= reducer == max(os.nice(0), 0) and policy == os.SCHED_BATCH

@@ -24,6 +24,7 @@ from beamloop.errors import InputError
 from beamloop.net import compiled
 from beamloop.net.build import own_build
 from beamloop.net.restarts import noting_restarts
+from beamloop.net.scheduling import run_ahead
 from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX
 
 log = logging.getLogger(__name__)
@@ -88,6 +89,8 @@ def tune_for(role: str) -> None:
     if role in ("edge", "archive"):  # Each batch of pixels that they receive or read gets a new buffer.
         keep_freed_memory()
         sys.setswitchinterval(_GIL_TURN_S)
+    if role == "edge":  # Its lanes' reducers may fill every core, and all of them wait for its answers.
+        run_ahead()
     if role == "archive":  # An edge node does this once it has its reducer.
         compiled.load()
     if role == "worker":

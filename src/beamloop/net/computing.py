@@ -7,10 +7,11 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
+
+from beamloop.net.scheduling import run_in_bulk
 
 T = TypeVar("T")
 
@@ -33,9 +34,7 @@ def compute(function: Callable[..., T], *arguments: Any) -> Future[T]:
 
 
 def _work(tasks: _Tasks) -> None:
-    # It would otherwise take the core from the thread that woke it, which still holds the GIL.
-    with suppress(OSError):
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    run_in_bulk()
     while True:
         future, work = tasks.get()
         try:

@@ -2,6 +2,8 @@
 
 import ctypes
 import os
+import platform
+import struct
 import threading
 import time
 import weakref
@@ -9,6 +11,14 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+AHEAD_NICENESS, SHORT_SLICE_S = -15, 0.0001
+
+_SCHED_SETATTR = {
+    "x86_64": 314,
+    "aarch64": 274,
+    "ppc64le": 355,
+}  # Python and older C libraries lack this call.
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _pread = ctypes.PyDLL(None).pread  # It keeps the GIL, which would take far longer to win back.
 _pread.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
 
@@ -49,3 +59,26 @@ def device_time_s(function: Callable[..., object], *arguments: Any) -> float:
     before_s = _own.device_s
     function(*arguments)
     return _own.device_s - before_s
+
+
+def run_ahead() -> None:
+    """For a process that others wait for, and that works in short bursts. Threads that it starts later do the same.
+
+    With a short slice, Linux 6.12 and later lets a thread that wakes take a core at once, and that needs no privilege.
+    The niceness does, and is left alone without it. journal/the-node-s-latency.md has what each gains.
+    """
+    _schedule(os.SCHED_OTHER, os.nice(0), SHORT_SLICE_S)
+    with suppress(PermissionError):
+        os.nice(0 if os.nice(0) else AHEAD_NICENESS)  # An operator's own choice stays.
+
+
+def run_in_bulk() -> None:
+    """For a thread that computes for long. It would otherwise take the core from its waker, which holds the GIL."""
+    _schedule(os.SCHED_BATCH, max(os.nice(0), 0), 0.0)
+
+
+def _schedule(policy: int, niceness: int, slice_s: float) -> None:
+    """Of the calling thread. A slice of 0 is the kernel's own. A refusal changes nothing, and costs only speed."""
+    if number := _SCHED_SETATTR.get(platform.machine()):
+        fields = _SCHED_ATTR.size, policy, 0, niceness, 0, round(slice_s * 1e9), 0, 0
+        ctypes.CDLL(None).syscall(number, 0, _SCHED_ATTR.pack(*fields), 0)
