@@ -15,6 +15,10 @@ def test_a_slow_disk_limits_a_surge_but_not_a_calm():
     assert 0.6 * surge.frames_per_s == pytest.approx(0.8 * 500e6 / 2 / 1.134e6)
 
 
+def test_one_node_cannot_use_a_large_machine():
+    assert sizing.rate_held(4.2, 0.6, cores=64, disk_bytes_per_s=5e9).limit == "number of edge nodes"
+
+
 def test_the_rate_is_said_once_there_is_a_geometry_and_the_probe_leaves_no_file(tmp_path):
     init(tmp_path)
     cluster = read_cluster(tmp_path / "cluster.toml")

@@ -1,6 +1,7 @@
 """An estimate of the rate that a machine with edge nodes can save for good, which `up` prints.
 
-The disk is timed. The processor's costs are those in docs/reference/performance.md, and scale with the frame's size.
+The disk is timed. The processor's costs were measured on Zen 3 cores (journal/the-node-s-latency.md), and scale with
+the size of a frame.
 """
 
 import math
@@ -18,7 +19,8 @@ from beamloop.science.geometry import geometry_for
 
 FASTEST_FRAME_S = 1e-4  # However small a frame is, its row takes a core about so long.
 # For each megapixel, in a lane and two edge nodes together.
-FRAME_CPU_S, HIT_EXTRA_CPU_S, HIT_BYTES = 0.45e-3, 3.2e-3, 0.27e6
+FRAME_CPU_S, HIT_EXTRA_CPU_S, HIT_BYTES = 0.45e-3, 4.1e-3, 0.27e6
+NODE_BYTES_PER_S = 0.45e9  # Of its own hits. One node's process takes no more, however many cores there are.
 USABLE_SHARE = 0.8  # Of cores or disk. The rest allows for uneven lanes, and for the archive catching up.
 HIT_RATES = 0.02, 0.6
 PROBE_S, PROBE_STEP_BYTES, MOST_PROBE_STEPS = 0.2, 8 << 20, 8
@@ -29,11 +31,17 @@ class Rate(NamedTuple):
     limit: str
 
 
-def rate_held(megapixels: float, hit_rate: float, cores: int, disk_bytes_per_s: float) -> Rate:
+def rate_held(
+    megapixels: float, hit_rate: float, cores: int, disk_bytes_per_s: float, nodes: int = 1
+) -> Rate:
     """The disk takes as many second copies as first ones."""
     by_cores = cores / (FASTEST_FRAME_S + megapixels * (FRAME_CPU_S + hit_rate * HIT_EXTRA_CPU_S))
-    by_disk = disk_bytes_per_s / (2 * megapixels * hit_rate * HIT_BYTES)
-    return min(Rate(USABLE_SHARE * by_cores, "cores"), Rate(USABLE_SHARE * by_disk, "disk"))
+    frame_bytes = megapixels * hit_rate * HIT_BYTES
+    return min(
+        Rate(USABLE_SHARE * by_cores, "cores"),
+        Rate(USABLE_SHARE * disk_bytes_per_s / (2 * frame_bytes), "disk"),
+        Rate(nodes * NODE_BYTES_PER_S / frame_bytes, "number of edge nodes"),
+    )
 
 
 def rate_held_here(cluster: Cluster, nodes_here: list[Node]) -> str:
@@ -48,7 +56,9 @@ def rate_held_here(cluster: Cluster, nodes_here: list[Node]) -> str:
     except (InputError, OSError):
         return ""
     cores = len(os.sched_getaffinity(0))
-    rates = {share: rate_held(rows * columns / 1e6, share, cores, bytes_per_s) for share in HIT_RATES}
+    rates = {
+        share: rate_held(rows * columns / 1e6, share, cores, bytes_per_s, len(folders)) for share in HIT_RATES
+    }
     held = ", and ".join(
         f"{_two_digits(rate.frames_per_s):,.0f} frames/s at {share:.0%} hits (limited by its {rate.limit})"
         for share, rate in rates.items()
