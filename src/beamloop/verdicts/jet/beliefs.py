@@ -24,7 +24,7 @@ ROUGHER = 1.6
 ROUGH_FEAR = 0.22
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
-UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.03, 0.003
+UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
 # Of what earlier moves did and of what the newest did, in what the next is expected to do. They add up to less than 1,
 # so that a habit fades unless it is seen again.
 EARLIER_WEIGHT, NEWEST_WEIGHT = 0.35, 0.6

@@ -41,7 +41,7 @@ _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
 }
 # Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
 _BEYOND_A_GUESS = {0.75: (0.002, 1.0, 0.03)}
-_BEYOND_A_DECLARATION = {0.75: (0.02, 0.03, 0.03), 2.5: (0.001, 0.8, 0.005)}
+_BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.8, 0.005)}
 _BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
 _SHAPELESS = 0.005, 0.2
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
@@ -79,7 +79,7 @@ class Grid(NamedTuple):
     model: WanderModel
     expected: Floats
     feared: Floats
-    # What the filters believe after these same slices. It only tells which points are worth the work.
+    # What the filters believe after these same slices.
     learnt: Floats
     habits: Floats = np.zeros(
         len(KIND_VARIANCES)
@@ -117,6 +117,8 @@ def level_at_move(
         log_likelihood[-1], centres[-1], variances[-1] = fit.log_likelihood, fit.level, fit.variance
     likelihood = np.exp(log_likelihood - log_likelihood.max())
     usual = (events.expected + grid.habits[events.kind])[:, None]
+    # The single slices tell the kinds of noise apart better than the bins do.
+    likelihood *= grid.learnt[points] / ((likelihood * usual).sum(axis=0) * grid.expected[points] + 1e-200)
     expected = likelihood * usual * grid.expected[points]
     # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts.
     fears = (
