@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.verdicts.jet.beliefs import UPSET_WEIGHT
 from beamloop.verdicts.jet.move_model import Grid, level_at_move
 from beamloop.verdicts.jet.steps import Counts, fit_share, log_series
 from beamloop.verdicts.jet.upset import BRIEF_S, KIND_VARIANCES, NO_UPSET, UpsetBound, decays
@@ -55,9 +56,12 @@ def upset_length_s(
     learnt, steps = _learn(new, prior, slice_s)
     series, bound = log_series(new, steps, slice_s), UpsetBound(LOOKED_AT_SHARE * stay_s)
     start = level_at_move(Grid(JET, prior, prior, learnt), series, new.trials, slice_s, bound, steps)
-    # A step this early is the move's doing, and no sign that the level came back.
+    # An early step is no sign that the level came back, and nor is a decay that outlasts the stay.
     events = start.events
-    weights = start.expected * ~((events.step_at > 0) & (events.step_at * slice_s < BRIEF_S))[:, None]
+    weights = (
+        start.expected
+        * ~(events.is_slow | (events.step_at > 0) & (events.step_at * slice_s < BRIEF_S))[:, None]
+    )
     errors = np.sqrt(start.variances + variance)
     deviations = (start.centres - old_level) / errors
     chances = (weights * np.exp(-np.minimum(deviations**2 / 2, 500)) / errors).sum(axis=1)
@@ -75,7 +79,7 @@ def upset_length_s(
 
 def _learn(counts: Counts, prior: Floats, slice_s: float) -> tuple[Floats, list[int]]:
     """The belief about the noise after these slices, and the steps among them."""
-    weights = np.where(KIND_VARIANCES, 0.03, 1.0)[:, None] * prior
+    weights = np.where(KIND_VARIANCES, UPSET_WEIGHT, 1.0)[:, None] * prior
     shapes = decays((np.arange(len(counts.trials)) + 0.5) * slice_s)
     upsets, steps = fit_share(JET, weights, counts, [], shapes, slice_s)
     belief = (weights * np.exp(upsets.log_likelihood - upsets.log_likelihood.max())).sum(axis=0)

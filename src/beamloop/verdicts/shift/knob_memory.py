@@ -39,7 +39,7 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 EXCESS_RETURNS = 0.75
 # Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
 # knob that cannot touch the jet.
-RARE_RETURNS, RARE_WITHOUT_TOUCH = 0.07, 0.003
+RARE_RETURNS, RARE_WITHOUT_TOUCH = 0.1, 0.003
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
