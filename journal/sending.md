@@ -70,7 +70,16 @@ The command is `pixel_path --data /dev/shm --disk-gib 12 --cores 12 --lanes-per-
 
 So admission ends the collapse: an overloaded lane spends 14 ms on a saved hit, and not 73. **It does not reach the target of 750, and half of the cores lay idle.**
 A block took 0.2 to 0.3 s through the node although no disk or network was short, so a window of 0.15 s stayed near its floor. And a record that had missed its turn held the
-reducer back without being sent. Both were changed after these runs: the target is 0.3 s while the node waits for cores, and a record holds the reducer back only while it may be sent.
+reducer back without being sent. The second was fixed after these runs. The first was tried, with a target of 0.3 s while the node waits for cores,
+and undone. These are single runs on two machines of 6 cores of a busy host, with 2 lanes each:
+
+| Target | Lanes that wait | 700 hits/s offered |
+|---|---|---|
+| 0.3 s | 233 hits/s; the limit was "network" 40% of the time | **24** and **21**; "network" 100% |
+| 0.15 s | 257 hits/s; "network" 7%. That was an earlier commit | 157 while the host took 1.6 cores of each machine, and 272 while it took 0.1; "network" 0% |
+
+With more bytes under way, storage takes the loopback for a full network, and the machine collapses ([N2300](bugs/N2300-a-lack-of-cores-passes-for-a-full-network.md)).
+The runs with 21 and 272 also held the reducer back under that limit, which did not help and was not kept. So the window can be widened only once that bug is fixed, or the node answers sooner.
 
 The two scheduling policies were not kept. One run each does not prove them, a lower priority has cost frames before, and at 2% hits the second saved 5,670 frames a second against 6,281.
 They are the first thing to time properly. In a small test on a busy host, light threads beside eight busy ones waited 0.92 of a core by default, 0.10 beside `SCHED_IDLE`, 0.40 beside long slices, and 0.22 with niceness too.

@@ -18,9 +18,8 @@ from beamloop.edge.protocol import SYNCS_AN_ANSWER, Credit, Departure, Shortage
 from beamloop.storage.capacity import Capacity, Limit
 
 # A block should be answered within this time of leaving its lane. One that is spare must not delay the node's own.
+# A longer time lets second copies queue, which storage can take for a full network (journal/sending.md).
 TARGET_S, SPARE_TARGET_S, MOST_TARGET_S = 0.15, 0.06, 1.0
-# A node whose threads wait for cores takes this long over a record even without a queue.
-CROWDED_TARGET_S = 0.3
 HEADROOM = 1.5  # The target is at least so many times the time of an answer that has not queued.
 MOST_GROWTH = 3.0  # In one round of answers.
 SHRINK_GAIN = (
@@ -106,8 +105,7 @@ class Credits:
         if alone and not departure.spare and not self.terms.busy:
             allowance.unqueued_s = (allowance.unqueued_s + took_s) / 2
         allowance.unqueued_s = min(allowance.unqueued_s, took_s)
-        least_s = CROWDED_TARGET_S if self.terms.shortage == Shortage.PROCESSORS and not raw else TARGET_S
-        target_s = max(least_s, min(HEADROOM * allowance.unqueued_s, MOST_TARGET_S), allowed_s)
+        target_s = max(TARGET_S, min(HEADROOM * allowance.unqueued_s, MOST_TARGET_S), allowed_s)
         target_s = max(SPARE_TARGET_S if departure.spare else target_s, SYNCS_AN_ANSWER * self.terms.sync_s)
         allowance.note(departure, size_bytes, took_s, target_s, at_once=self.terms.busy or raw)
         if departure.spare and not departure.blocks_ahead and took_s > target_s:
