@@ -41,6 +41,20 @@ Three more were found by the profile of thaumatin 0007, and timed only together.
 | Pieces of a saturated spot are looked for only beside a flagged pixel | 2% |
 | The search for broad spots reads a row's first and last radial bin from memory, and does not wait to take them from a vector | Part of 4% |
 
+## Results
+
+The benchmark ran three times for each version, in turn, on a busy AMD EPYC. Each figure is a run's median, in ms for the whole reduction. No quiet machine was free.
+
+| Frames | Before | After | A plain read |
+|---|---|---|---|
+| Thaumatin 0001: 488 peaks | 23.5, 21.8, 20.8 | 15.5, 14.8, 15.0 | 1.0 to 1.5 |
+| Thaumatin 0007: 1,721 peaks | 32.9, 30.5, 29.0 | 24.0, 22.2, 22.5 | 0.9 to 1.4 |
+| Its middle as a JUNGFRAU's words | 28.4, 27.2, 29.0 | 25.4, 26.6, 26.7 | 0.3 to 0.5 |
+| A simulated hit | 10.1, 10.3, 9.5 | 8.5, 8.8, 8.2 | 0.3 to 0.5 |
+
+**The last row is no gain that we can explain.** None of the kept changes reaches a simulated hit, and the plain read was 15% quicker in the later runs too. So about that much of every row may be the machine.
+The aim of a coder twice as fast was missed.
+
 ## What was not built
 
 **A native coder.** Its inner loop is already what C would give: the disassembly has no scalar work or spills to speak of. Two other ways to write the same bytes were counted on paper.

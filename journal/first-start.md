@@ -64,6 +64,10 @@ numba optimises each function together with all that it calls, and makes machine
 
 Rows, peaks and stored pixels are the same, by the digests of `benchmarks.edge.reduction`, and its times moved by less than its rounds do.
 
+**The demo's wait was not halved.** On two busy cores with an empty cache, its dashboard came after 170 s before and 105 s after, in one run each.
+Alone, the verdicts' kernels now take 41 s of CPU, the indexer's 21, the ledger's 16 and the simulator's 13. The verdicts' make 233 compilations, many of them numba's own versions of numpy's functions, which this change does not reach.
+The indexer took 0.65 to 0.70 ms for a real hit, against 0.71 to 0.86 before, so it is no slower.
+
 **The price** is two private methods of numba's code library, and its `compile_extra`. The section above had just rid us of such things. numba has an upper bound, and a change there would fail every test at once, or only bring the old time back.
 Half of what is left is numba's typing and lowering in Python, which no option shortens.
 

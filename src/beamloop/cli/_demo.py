@@ -41,7 +41,7 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
     scenario = demo_scenario()
     console.print(
         f"Simulating {scenario.detector.rate_hz:,.0f} frames/s for {scenario.nodes.edge} edge nodes, in {folder}.\n"
-        "The first start compiles the kernels, which takes about a minute on two cores. Later starts take seconds."
+        "The first start compiles the kernels, which takes up to two minutes on two cores. Later starts take seconds."
     )
     async with AsyncExitStack() as running:
         with showing_progress("Starting") as show:
