@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from beamloop.verdicts.jet.upset import KIND_VARIANCES, Upsets
+from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, Upsets
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, SLOW_WANDER_S
 from beamloop.verdicts.mixture import Floats
 
@@ -28,6 +28,9 @@ UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
 # Of what earlier moves did and of what the newest did, in what the next is expected to do. They add up to less than 1,
 # so that a habit fades unless it is seen again.
 EARLIER_WEIGHT, NEWEST_WEIGHT = 0.35, 0.6
+LARGE_UPSET_WEIGHT = (
+    0.01  # At most, in an epoch's own intervals. More leaves a young one without a lower limit.
+)
 CRYSTAL_UPSET_WEIGHT = 0.001  # A move seldom upsets the indexing rate or the resolution.
 
 
@@ -101,9 +104,14 @@ def _priors(may_upset: bool, *packed: bytes) -> list[Prior]:
     )
     rough, slow = ((chances.T @ jet.reshape(len(chances), -1)).ravel() for chances in (_TO_ROUGH, _TO_SLOW))
     unchanged, fear = JET.after_move(jet), may_upset * ROUGH_FEAR * slow
+    for_intervals = np.where(HEIGHTS[0] ** 2 < KIND_VARIANCES, LARGE_UPSET_WEIGHT + habits, np.inf)[
+        :, None
+    ].clip(max=kinds)
     expected = unchanged + EXPECTED_SHARE * fear
     found = [
-        Prior(expected, unchanged + fear, Beliefs(kinds * expected, kinds * (unchanged + rough)), habits)
+        Prior(
+            expected, unchanged + fear, Beliefs(kinds * expected, for_intervals * (unchanged + rough)), habits
+        )
     ]
     kinds = np.where(KIND_VARIANCES, CRYSTAL_UPSET_WEIGHT, 1.0)[:, None]
     for belief in map(CRYSTALS.after_move, crystals):
