@@ -154,7 +154,7 @@ class History:
                 data = np.int64(self._age).tobytes()
             elif name.endswith("counters"):
                 data = np.array(
-                    [(np.frombuffer(data, _COUNTERS)["changes"][0], count, 0)], _COUNTERS
+                    [(np.frombuffer(data, _COUNTERS, 1)["changes"][0], count, 0)], _COUNTERS
                 ).tobytes()
             elif not _SMALL.search(name):
                 data = data.ljust((first + period) * row_bytes, b"\0")

@@ -14,6 +14,7 @@ The counts of a thousand epochs are checked against the truth.
 import argparse
 import asyncio
 import json
+import shutil
 import sys
 import time
 from contextlib import aclosing, closing, suppress
@@ -180,7 +181,7 @@ class Bench:
         self._store = None
 
     def start_store(self):
-        self._store = get_context("spawn").Process(target=serve_store, args=(self._cluster,))
+        self._store = get_context("spawn").Process(target=serve_store, args=(self._cluster,), daemon=True)
         self._store.start()
 
     def kill_store(self):
@@ -204,6 +205,7 @@ class Bench:
             lambda records: patiently(lambda: log.save(records)),
             lambda writes: patiently(lambda: store.commit({}, writes)),
         )
+        shutil.copytree(folder, folder_of(self._cluster, "ledger1"))
         print(f"wrote {self._options.past} epochs in {time.monotonic() - began:.0f} s", flush=True)
 
     async def grow_to(self, age):
