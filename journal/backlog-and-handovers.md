@@ -7,7 +7,7 @@ from each other 81 times in that run ([N646](bugs/N646-overloaded-ledgers-swap-t
 
 ## A backlog
 
-Judging and publishing one short epoch takes about 14 ms. One fold took in all outcomes that had arrived, for however many epochs, without a pause.
+Judging and publishing one short epoch takes 14 to 40 ms. One fold took in all outcomes that had arrived, for however many epochs, without a pause.
 
 | Option | Outcome |
 |---|---|
@@ -17,7 +17,8 @@ Judging and publishing one short epoch takes about 14 ms. One fold took in all o
 
 Two epochs were woken for backfill every half second, which capped a backlog at four epochs a second. Now up to ten are, while they are short. At most 100 are awake.
 
-BACKLOG
+Measured with `benchmarks/ledger/many_epochs.py --backlog 2400`, on four cores that another cluster shared, one run: the outcomes of 2,400 epochs were saved within seconds.
+All were final after 117 s. Results were fresh 99.1% of that time, and at most 1.16 s old. There is no such run without the change. It has no broker, so it does not show what waking more epochs gains.
 
 ## The lease
 

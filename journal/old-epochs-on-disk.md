@@ -40,10 +40,35 @@ All but the last two lost on paper.
 - A flipped bit in a B-tree can make a row vanish without an error. So each mapping keeps its keys in a set with a checksum, and a row that should be there and is not raises `Corrupt`.
 - The first benchmark restarted a store that no agent had to open. That skipped that very path. It now makes the terms jump as an agent does.
   The ledger then still read every record of final results, so it now keeps an index of them.
-- The plan was to reach 216,000 epochs by running fast. A ledger counts, judges and publishes about 70 short epochs a second, a third of it in the statistics.
+- The plan was to reach 216,000 epochs by running fast. A ledger counted, judged and published about 70 short epochs a second, a third of it in the statistics. Later runs gave 26 to 37, with another model of the jet, and on a busier machine.
   So `benchmarks/ledger/made_up_history.py` repeats 640 epochs that a real ledger has counted.
 
-MEASURED
+## Measured
+
+`benchmarks/ledger/many_epochs.py`, with real edge nodes, ledgers, API and SQLite control store, at 40 frames/s, on four cores of a busy machine, and with the folders in memory.
+The program itself stood in for the agent and the centre. The old experiment's first 217,600 epochs were written, not counted. One run each. The young one shared its cores with that writing.
+Answers are medians of seven. A thousand epochs' counts were checked.
+
+| | 2,100 epochs | 218,300 epochs | Ratio | Target |
+|---|---|---|---|---|
+| The two ledgers, MB | 276, 261 | 388, 418 | 1.4, 1.6 | 1.3: **missed** |
+| API, MB | 188 | 194 | 1.03 | 1.3 |
+| Control store's process, MB; its file | 140; 7 | 146; 9 | 1.04 | 1.3 |
+| Leading ledger killed: fresh after, s | 0.25 to 0.30 | 0.28 to 0.31 | | 2 |
+| Every process killed: fresh after, s | 4.6 | 10.0 | | 15 |
+| `beamloop status`, ms | 402 | 420 | 1.04 | 1.5 |
+| `beamloop epochs --last 50` | 333 | 370 | 1.1 | 1.5 |
+| `beamloop compare` | 372 | 416 | 1.1 | 1.5 |
+| HTTP: the newest 100 epochs; 100 old ones | 7; 10 | 7; 20 | 1.0; 2.0 | |
+| The dashboard's first 1,500 epochs | 68 | 116 | 1.7 | 1.5: **missed** |
+| Its summary | 17 | 48 | 2.8 | |
+| The history of the whole experiment | 35 | 361 | 10 | |
+| Leading ledger and standby, cores | 0.39, 0.15 | 0.56, 0.20 | | |
+| A ledger's disk, MB | 71 | 4,025 | | |
+
+Of the ledger's 110 to 160 MB more, 83 are its 84 sets and columns, or 380 bytes an epoch. The widest are the data sets' facts (48 bytes), the summary's counts (40) and each review's states (33).
+They are the next to narrow, or to page. The rest was not traced. Nor was the longer restart.
+Not measured: etcd, a real agent, and copying a checkpoint of 4 GB, which needs twice that room while it lasts.
 
 ## What still grows
 
