@@ -51,3 +51,31 @@ The mock was a third of the load. It lent its pixels from shared memory, whose s
 | `sendfile` from shared memory | 190 | 240 |
 | `send`, with a copy | 208 | 120 |
 | `sendfile` from a file, as now | 129 | 127 |
+
+## Where it stands
+
+These are single runs of 12 to 20 s on a quiet machine of 32 cores, with every frame checked. The mock takes 5 to 7 of those cores.
+
+| Offered | Saved whole | CPU ms for each saved frame: ports, lanes, mock |
+|---|---|---|
+| 4M, 2% hits, 1,500/s, ten lanes | All, the last 0.09 s after the end | 5.8, 3.4, 3.5 |
+| The same at 2,200/s, five lanes | 1,523/s. The rest is listed, but for 437 frames that were saved without some port | 5.9, 3.4, 4.5 |
+| The same, ten lanes | 1,434/s | 6.4, 3.4, 4.8 |
+| The same at 3,000/s | **162/s** | 21, 5.7, 24 |
+| 4M, 30% hits, 1,100/s, ten lanes | 96.7%, on a host that was busy. An earlier build with five lanes saved all for 15 s, but ended 1.1 s behind | 7.4, 6.6, 3.8 |
+| 16M on 32 ports, 60% hits, 120/s, before the last changes | All, but 65 frames of the warm-up found the ring full | 36, 27, 16 |
+
+So the target of 2,200 is missed, and twice the capacity still collapses. A port costs three times its roofline.
+
+In the overloads, each port and its mock together used about one core while others stood idle, as if they took turns. On loopback the receive buffer had stayed at 1.4 MB, and a port is woken by 1 MB.
+The port now grows the buffer. **That came after these runs, and its gain is not measured.** Once a port cannot even discard fast enough, slsReceiver drops other frames for each port, and few are whole.
+
+## A user's source
+
+`benchmarks.edge.source_gateway` gave 686 frames/s of 8 MB, which is 55% of a hand-written lane's 1,241. The copy on the generator's thread was suspected, and was shared among four threads.
+That gave 550 against the lane's 1,391, so it was taken out again. The cause is not known.
+
+## The real slsReceiver
+
+Two slsReceivers 10.0.0, built from their source, fed the gateway and a cluster at 24 frames/s. A script sent them UDP packets, in bursts of 16 storage cells with a pedestal each.
+All 640 frames of two acquisitions were stored whole, with their cell and their exact photons. Its libzmq answers PING.

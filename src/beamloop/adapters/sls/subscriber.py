@@ -22,6 +22,7 @@ _PING = b"\x04\x07\x04PING\0\0"
 _PING_EVERY_S = 0.02
 _CONNECT_WITHIN_S = 2.0
 _UNREACHABLE_MS = 10_000  # A machine that has lost its power closes no connection.
+_BUFFER_BYTES = 8 << 20
 _READ_AHEAD_BYTES = 2048  # A header, and the first few of the pixels behind it.
 _LONGEST_TEXT_BYTES = 1 << 20
 
@@ -97,6 +98,10 @@ class Subscriber:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNREACHABLE_MS)
+        # This grows the receive buffer as far as the system allows TCP to, whereas SO_RCVBUF has a far lower limit.
+        # Left alone, it stays so near `wake_bytes` on a short link that sender and reader wait for each other.
+        for least_bytes in _BUFFER_BYTES, 1:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
         self._socket.sendall(_GREETING)
         is_publisher = self._text(1) == b"\xff" and self._text(len(_GREETING) - 1)[9] >= 3
         if is_publisher:

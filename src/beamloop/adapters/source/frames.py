@@ -10,7 +10,6 @@ import math
 import operator
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -20,14 +19,12 @@ from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import NO_TAG
 from beamloop.net.host import Host
-from beamloop.science.reduction.photons import Array
 
 log = logging.getLogger(__name__)
 
 _GATHER_S = 0.012  # Each batch has a cost, whatever it holds.
 _QUEUED_BYTES, _QUEUED_MESSAGES = 128 << 20, 4096
 _MOST_FRAMES = 1 << 40
-_PIECE_BYTES, _COPYING_THREADS = 2 << 20, 4
 _FORM = "The source must yield (frame number, pixels) or (frame number, pixels, values)"
 _SKIPPED = "detector: the source leaves out frame numbers. Those frames are listed as missing."
 _UNDATED = (
@@ -41,7 +38,6 @@ class Runs:
 
     def __init__(self, cluster: Cluster, name: str) -> None:
         self._detector, self._name = cluster.detector, name
-        self._threads = ThreadPoolExecutor(_COPYING_THREADS - 1, "copy")
         self._tags = {tag: place for place, tag in enumerate(cluster.tags.names)}
         self._serial, self._first_number, self._last_number, self._first_time_s = 0, 0, math.inf, 0.0
 
@@ -99,27 +95,12 @@ class Runs:
             raise ValueError(f"its slot is {slot}, and must be from 0 to 65,535.")
         dtype = np.dtype(np.float32) if frame.dtype.kind == "f" else frame.dtype.newbyteorder("=")
         return image._replace(
-            pixels=self._copied(frame.reshape(-1, frame.shape[-1]), dtype),
+            pixels=np.array(frame, dtype, order="C").reshape(-1, frame.shape[-1]),
             slot=slot,
             monitor=_number(values.get("monitor")),
             photon_ev=_number(values.get("photon_ev")),
             tag=self._tags.get(tag, NO_TAG) if tag else NO_TAG,
         )
-
-    def _copied(self, frame: Array, dtype: np.dtype[Any]) -> Array:
-        """The generator waits for this. One thread could not copy large frames as fast as the lanes reduce them."""
-        copy, n_pieces = (
-            np.empty(frame.shape, dtype),
-            min(frame.nbytes // _PIECE_BYTES, _COPYING_THREADS) or 1,
-        )
-        own, *others = (
-            slice(len(frame) * at // n_pieces, len(frame) * (at + 1) // n_pieces) for at in range(n_pieces)
-        )
-        copying = [self._threads.submit(np.copyto, copy[rows], frame[rows]) for rows in others]
-        np.copyto(copy[own], frame[own])
-        for piece in copying:
-            piece.result()
-        return copy
 
 
 def _number(value: Any) -> float:
