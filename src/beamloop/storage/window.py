@@ -6,15 +6,13 @@ that much time's work, whether the bottleneck is a network, a disk or a processo
 a hit costs as much as thousands without.
 """
 
-import math
 from collections.abc import Hashable
 from typing import NamedTuple
 
 FEWEST_BLOCKS, FIRST_BLOCKS = 2, 4
-GENTLE_TARGET_S, LEAST_TARGET_S, MOST_TARGET_S = 0.06, 0.15, 1.0
+LEAST_TARGET_S, MOST_TARGET_S = 0.15, 1.0
 HEADROOM = 1.5  # The target, over the time of an answer that has not queued.
 GAIN = 0.4  # Each round of answers moves the window by this share of its error, and at most doubles it.
-FORGET_AFTER_S = 1.0
 
 
 class _Sent(NamedTuple):
@@ -36,8 +34,7 @@ class Window:
         self.delay_s = 0.0  # What an answer is known to take without any queue. Its owner sets it.
         self._sent: dict[Hashable, _Sent] = {}
         self._unanswered_bytes = 0
-        self._unqueued_s = self._answer_s = self._lone_answer_s = 0.0
-        self._answered_at = -math.inf
+        self._unqueued_s = self._answer_s = 0.0
 
     @property
     def target_s(self) -> float:
@@ -53,33 +50,24 @@ class Window:
     def has_room(self, fewest_blocks: float) -> bool:
         return len(self._sent) < fewest_blocks or self._unanswered_bytes < self.size_bytes
 
-    def could_relieve(self, other: "Window", now: float) -> bool:
-        """Whether this path is quick, or much quicker than the other, or has not been tried lately."""
-        quick_s = max(GENTLE_TARGET_S, self.delay_s, other._answer_s / 2)
-        return now > self._answered_at + FORGET_AFTER_S or self._lone_answer_s < quick_s
-
     def sent(self, key: Hashable, size_bytes: int, now: float, *, shared: bool = False) -> None:
         """`shared`: others may have filled the path, so a late answer would not show that it is long."""
         self.forget(key)
         self._sent[key] = _Sent(size_bytes, now, len(self._sent), self._unanswered_bytes, shared)
         self._unanswered_bytes += size_bytes
 
-    def answered(self, key: Hashable, now: float, *, gently: bool = False, allowed_s: float = 0.0) -> None:
-        """`gently`: the path is not needed, and may be shared with one that is. So next to nothing may queue on it.
-
-        `allowed_s`: this answer may take so long, since it waited for work that the window does not govern.
-        """
+    def answered(self, key: Hashable, now: float, *, allowed_s: float = 0.0) -> None:
+        """`allowed_s`: this answer may take so long, since it waited for work that the window does not govern."""
         if not (sent := self.forget(key)):
             return
         took_s = max(now - sent.at, 1e-6)
         if not self._answer_s:
             self.size_bytes = float(self._unanswered_bytes + sent.size_bytes)
-        self._answer_s, self._answered_at = self._answer_s + 0.3 * (took_s - self._answer_s), now
-        self._lone_answer_s = self._lone_answer_s if sent.ahead else took_s
+        self._answer_s += 0.3 * (took_s - self._answer_s)
         if sent.ahead < FEWEST_BLOCKS and not sent.shared:
             self._unqueued_s = (self._unqueued_s + took_s) / 2
         self._unqueued_s = min(self._unqueued_s, took_s)
-        target_s = max(GENTLE_TARGET_S, self.delay_s) if gently else max(self.target_s, allowed_s)
+        target_s = max(self.target_s, allowed_s)
         step = min(GAIN * (target_s / took_s - 1), 1.0)
         if (
             step < 0
