@@ -5,7 +5,11 @@ import asyncio
 import pytest
 
 from beamloop.config.cluster import Node
+from beamloop.net.calls import Caller
 from beamloop.sim.virtual import World
+from beamloop.storage.capacity import Limit
+from beamloop.storage.peers import Peer
+from beamloop.storage.second_copies import SecondCopies
 from beamloop.storage.service import Storage
 from beamloop.storage.writer import ASK_EVERY_S
 from tests.storage.site import records_for
@@ -152,3 +156,28 @@ def test_a_partner_that_has_just_come_back_is_given_time_to_start():
 
     tier.world.run(story())
     assert firsts == ["edge2", "edge1"]
+
+
+def test_a_node_that_lacks_only_processor_time_stops_putting_copies_off(monkeypatch):
+    tier, settled, take = Tier(2), [], Peer.take
+
+    async def slowly(peer, *arguments):
+        await asyncio.sleep(0.3)
+        await take(peer, *arguments)
+
+    monkeypatch.setattr(Peer, "take", slowly)
+    monkeypatch.setattr(Caller, "path_is_free", True)
+
+    async def story():
+        await tier.start()
+        storage = tier.storages["edge0"]
+        copies, host = SecondCopies(storage.log, storage.writer), storage.log.host
+        host.spawn(copies.run())
+        storage.writer.crossing_at = host.now()  # One mistaken sign of a full network.
+        for number in range(300):
+            host.spawn(copies.save([records_for(4 * number, 4)], settled.append, lambda: None))
+            await asyncio.sleep(0.02)
+        return copies.capacity.limit
+
+    assert tier.world.run(story()) == Limit.NONE
+    assert all(settled) and len(settled) > 270

@@ -21,7 +21,7 @@ from beamloop.model.records import BatchId, Records
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.capacity import Capacity, Limit
 from beamloop.storage.log import Log
-from beamloop.storage.window import Window
+from beamloop.storage.window import MOST_TARGET_S, Window
 from beamloop.storage.writer import Writer
 
 BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It crosses the link in one piece.
@@ -66,7 +66,7 @@ class SecondCopies:
     @property
     def waiting(self) -> bool:
         """Whether any batch waits for room on the network."""
-        return bool(self._soon or self._later)
+        return bool(self._soon or self._later) and not self._writer.lacks_only_processors
 
     @property
     def save_bytes(self) -> float:
@@ -131,7 +131,9 @@ class SecondCopies:
     async def _under_window(self, key: Hashable, copying: Awaitable[object]) -> None:
         try:
             await copying
-            self._window.answered(key, self._host.now())
+            # A window that shrank for want of processor time would never let its queue clear.
+            allowed_s = MOST_TARGET_S if self._writer.lacks_only_processors else 0.0
+            self._window.answered(key, self._host.now(), allowed_s=allowed_s)
         finally:
             self._window.failed(key)
             self._changed.set()

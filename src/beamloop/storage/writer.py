@@ -73,6 +73,7 @@ class Writer:
         )  # Synced here alone by `keep`. Whoever asked for that makes the second copy.
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._late_at = -math.inf  # The same, on the first sign of it.
+        self._free_at = -math.inf  # When a late copy was last found to wait for a processor alone.
         self._as_wide_at = -math.inf  # When its partner's link was last no worse than another.
         self._partner: tuple[Peer | None, float] = None, 0.0  # Who confirmed the last pixels, and since when.
         self._queued_at = -math.inf  # When a partner last said that its disk was behind.
@@ -109,6 +110,11 @@ class Writer:
     def narrow(self) -> bool:
         """Whether second copies have lately had to wait for the network."""
         return self._host.now() < self.crossing_at + NARROW_LASTS_S
+
+    @property
+    def lacks_only_processors(self) -> bool:
+        """Whether second copies have lately been late, and none of them because of the network."""
+        return self._late_at < self._host.now() - NARROW_LASTS_S < self._free_at
 
     @property
     def disks_behind(self) -> bool:
@@ -274,7 +280,7 @@ class Writer:
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE
         elif partner.copies.path_is_free:  # A processor is short. Putting copies off would only add work.
-            delay = _Delay.NONE
+            delay, self._free_at = _Delay.NONE, now
         else:
             delay, self._late_at = _Delay.NETWORK, now
         if delay == _Delay.STOPPED:
