@@ -1,5 +1,6 @@
 # Integrating and merging live
 
+[merging-by-digests.md](merging-by-digests.md) has since replaced the stamps and the lists of epochs that are described here.
 The science has its own entries: integration.md and merging.md. The user's page is docs/how-to/quality.md.
 
 ## The problem

@@ -1,6 +1,6 @@
 # N1888: Each plan of a merge reads every epoch
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that read the code. Another measured it on the ledger's service alone, and not on real processes.
 
@@ -9,10 +9,10 @@ second. No stale result was shown.
 
 **Cause.** A plan names each epoch with its version and count, and is made anew each time.
 
-**Fix.** None was tried. Keeping the plan needs every change of an epoch to void it, and a miss would give wrong figures.
+**Fix.** A plan has one digest for each 256 epochs, and is made from the ledger's columns. See [merging-by-digests.md](../merging-by-digests.md).
 
-**Test.** `ledger/merge_plans::a_plan_at_rest_does_not_read_every_epoch_again` is an expected failure.
+**Test.** `ledger/merge_plans::plans_and_answers_read_only_a_few_epochs`.
 
-**Cost.** None.
+**Cost.** The ledger keeps 68 bytes an epoch.
 
 **Rank.** S

@@ -1,0 +1,57 @@
+# Merging by digests
+
+[live-merging.md](live-merging.md) has the first design, and why faults do not change a merge. This entry is about its cost.
+
+## The problem
+
+Three costs grew, and one stage was too slow.
+
+| What | How it was known |
+|---|---|
+| A new ledger stamped every window anew. The broker listed them all again, and scanned every epoch after each | At 1,400 epochs the merge stood still for over 90 s after a takeover ([N2020](bugs/N2020-a-takeover-stalled-the-merge-of-many-epochs.md)) |
+| Every plan, answer and question named every epoch, and the broker kept a layout for each | 0.11 s a plan at 20,000 epochs ([N1888](bugs/N1888-each-merge-plan-reads-every-epoch.md)). The broker would have filled a core at about 7,000 |
+| Every answer sorted all frames to choose the seed. One frame that went made the child merge all others again | By reading. The child also kept 92 bytes a frame in memory |
+| The child described each frame in Python, and each answer of a worker had its own trip through the pipe | At 6,000 hits a second, 23% were merged on a busy machine ([N693](bugs/N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md)) |
+
+## The design
+
+**Digests follow from the content.** A window's digest is a sum over the frames that can be merged, of a hash of number, tag and both checksums (`ledger/counting/window_digests.py`).
+An epoch has one digest of its version and one of its windows. A plan has one for each block of 256 epochs. All ledgers give the same, so a takeover changes nothing.
+The broker asks for the rows of the blocks that differ, then for the windows of the epochs that differ, and then for the frames of the windows that differ.
+An answer names its epochs by an `Extent` of three numbers.
+
+**The ledger reads no old epoch.** `ledger/data_set_index.py` finds a data set in columns that are saved with the epochs. The prediction of completeness uses it too.
+
+**The broker keeps 24 bytes an epoch.** Only epochs with work are open. Their windows wait in two heaps, so nothing is scanned. The child keeps its catalogue in SQLite.
+
+**The sums change only by what has changed.** They are whole numbers, so a frame that goes is subtracted. `SeedChoice.stays_with` tells from the new frames alone whether the seed can have changed.
+A merge against a new reference is finished before the next seed is chosen. Otherwise backfill, which changes the earliest frames all the time, would restart it for ever.
+
+## Options
+
+| Option | Why it was or was not taken |
+|---|---|
+| Compare windows by their counts | It needs no new field, but misses an outcome that another replaces |
+| Count the replacements in each window | Two ledgers that met the records in different orders can have equal counts and different winners |
+| A list of changes, which the broker follows with a cursor | The cursor means nothing to another ledger, so a takeover would need the digests anyway |
+| Workers keep the sums | Not built. A new reference needs all intensities again, so each doubling would integrate everything anew, and a lost worker would lose its share |
+| Windows shared among brokers | Not built. It would spread the disk and the network, and needs a reference that is sent round. One child was enough for the target: see below |
+| Choose the seed again only after the data set has grown by an eighth | Simpler than `stays_with`, but the edge would move out late after the detector has moved closer |
+
+FIGURES
+
+## What failed
+
+- **One trip to the child for each answer.** With the digests and the quicker child alone, the merge kept up with 6,000 hits a second, but stayed 6 s behind. Calls now share a trip.
+- **Reading one epoch of each kind at the start,** to divide them into data sets. A test of the ledger's start caught it. With a knob whose readback jitters, every epoch is a kind of its own. The division is now saved.
+- **32 windows at once, whatever their history.** Windows whose jobs fail then took all of a small centre's workers. At most eight are now retried at once.
+
+## What was deleted
+
+Stamps, and in `Merge` the set of frames, `to_bytes` and `from_bytes`. The last three were made for sharing a merge among machines, which nothing did. A frame now enters once because the catalogue says what a window lacks, and one task at a time works on a window.
+
+## What remains
+
+- One broker still takes all intensities of a data set: 84 MB/s at 6,000 small crystals a second, and seven times that for large ones. A broker that dies integrates all again.
+- Each doubling of a data set chooses a seed among all its frames, and stops the intake for a new reference.
+- Plans and questions still make a few passes of numpy over a data set's rows.
