@@ -21,6 +21,9 @@ Each option ran on the same 300 made-up frames of each kind, beside the old code
 
 If a first search finds a lattice, the frame is indexed exactly as before. So the answers were equal byte for byte. Salt on three full rings went from 2.5 to 0.2 ms.
 
+**Those frames chose the rules, so new ones were drawn.** Of about 4,200 crystals, two were lost: one of 295 with six spots beside ice, and one of 300 aligned crystals beside salt. So the limit is nearly kept, and not quite.
+The second comes from the least effort, and would go if salt were left slow.
+
 **Salt on many thin rings is as slow as before,** at 2.2 ms. One frame cannot tell it from a weak plate beside salt. The rings of earlier frames could, but an outcome must follow from its own peaks.
 
 A wrong guess: that a crystal needs eight to ten peaks, so that frames with fewer beside the ice are hopeless. Five sharp ones indexed 95 times in 100.

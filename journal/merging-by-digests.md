@@ -35,10 +35,32 @@ A merge against a new reference is finished before the next seed is chosen. Othe
 | Count the replacements in each window | Two ledgers that met the records in different orders can have equal counts and different winners |
 | A list of changes, which the broker follows with a cursor | The cursor means nothing to another ledger, so a takeover would need the digests anyway |
 | Workers keep the sums | Not built. A new reference needs all intensities again, so each doubling would integrate everything anew, and a lost worker would lose its share |
-| Windows shared among brokers | Not built. It would spread the disk and the network, and needs a reference that is sent round. One child was enough for the target: see below |
+| Windows shared among brokers | Not built. It would spread the disk and the network, and needs a reference that is sent round. One child kept up in virtual time: see below |
 | Choose the seed again only after the data set has grown by an eighth | Simpler than `stays_with`, but the edge would move out late after the detector has moved closer |
 
-FIGURES
+## What was measured
+
+All on a busy machine, in single runs that were not alternated.
+
+| What | Before | After |
+|---|---|---|
+| Real processes, about 2,000 epochs: the merge goes on after the leading ledger is killed | Not within 92 s | 4 s |
+| `centre.centre_merge`, 6,000 hits/s in virtual time: frames in the figures at the end | 69,871 of 299,360, and falling behind | 261,188 of 298,545, with a steady backlog |
+| The same: from indexed to the figures, median and p99 | Over 18 s | 6.5 and 7.8 s |
+| The same: the child's main thread, and the busiest broker | 0.87 and 0.45 cores | 0.46 and 0.54 |
+
+The second run was made before calls shared a trip. With that, the child took about 12,000 frames a second between its figures, and a new reference stopped it for 3 s.
+That rig flatters the merge's further threads, and has no real pipes. `centre.merge_intake` has both. On a machine at one and a half times its cores, it merged only 1,883 frames a second,
+and a longer run did not end within 100 s. **So 6,000 a second on real processes has not been shown.**
+
+| `centre.merge_plans` | 2,000 epochs | 216,000 |
+|---|---|---|
+| The ledger's time for a plan, a question and a block's rows | 0.3, 0.4 and 0.2 ms | 7.1, 6.9 and 4.1 ms |
+| The broker's time for a plan | 0.3 ms | 0.8 ms |
+| A plan | 500 bytes | 7,191 |
+| What the broker keeps | 0.03 MB | 3.0 MB |
+
+So the ledger's cost still grows, but by 0.03 microseconds an epoch in place of 5.5. At that age it is about 3% of a core for one data set.
 
 ## What failed
 

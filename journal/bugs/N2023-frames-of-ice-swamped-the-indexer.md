@@ -13,6 +13,6 @@
 **Test.** `science/indexer::a_frame_of_ice_is_not_searched_but_a_weak_crystal_beside_ice_is_found`, `science/laue::no_trial_that_fits_is_ruled_out` and
 `ledger/scheduler::backfill_takes_every_hit_before_most_screened_frames_and_then_those_too`.
 
-**Cost.** A crystal beside plain ice is searched for once more, among its own few peaks.
+**Cost.** A crystal beside plain ice is searched for once more, among its own few peaks. Two of about 4,200 made-up crystals, nearly all of them hard ones, are no longer found. The real peak lists give the same bytes.
 
 **Rank.** S

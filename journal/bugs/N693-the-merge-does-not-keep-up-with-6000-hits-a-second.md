@@ -1,6 +1,6 @@
 # N693: The merge does not keep up with 6000 hits a second
 
-**State.** Open.
+**State.** Fixed in the benchmark, and not shown on real processes.
 
 **Found by.** A model that measured the centre.
 
@@ -14,6 +14,8 @@ change the leader; that was not seen again.
 
 **Fix.** The benchmark leaves out the results before the first known age. What is left is speed: one broker merges a data set, and on that
 loaded machine it merged 11%.
+
+The merge has since been rebuilt, and keeps up there, 6 to 8 s behind. See [merging-by-digests.md](../merging-by-digests.md).
 
 **Test.** None but the benchmark. The shortfall is real processor time. A test in virtual time would have to assume that cost, and so
 would show only its own assumption.
