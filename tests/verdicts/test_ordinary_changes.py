@@ -55,9 +55,9 @@ def test_real_changes_do_not_lull_the_verdict_on_a_move_that_only_upsets_the_jet
 
 @pytest.mark.parametrize(("sudden", "upset_s"), [(False, 3.2), (True, 6.0)])
 def test_a_return_that_a_longer_look_no_longer_shows_is_forgotten_unless_it_was_a_step(sudden, upset_s):
-    for ledger_state in permutations([Move(5, True), Move(9, True, 6.0, sudden), Move(15, True)]):
+    for accounts in permutations([Move(5, True), Move(9, True, 6.0, sudden), Move(15, True)]):
         memory = KnobMemory()
-        for account in ledger_state:
+        for account in accounts:
             memory.learn({NO_KNOB: {1: account}})
         assert memory.upset_s([NO_KNOB], 2) == upset_s
 
