@@ -10,6 +10,8 @@
 - `upgrades_cost_nothing` failed. The lanes gave up 61 unacknowledged blocks as not reduced in time, 60 of them on the way back. Lack of CPU is likely, but was not shown.
 - `service_returns` failed, because the tester ended the closing export. Resumed, it wrote all 28,473 hits.
 
-The run must be repeated on idle cores, and with new lanes beside old nodes.
+**Repeated** with the same options on eight cores of its own, from 0.6.0 to the build with the new credit, back and forwards again. No block was given up, of 32,679 acknowledged frames, and the
+slowest acknowledgement took 0.65 s. All three checks above passed, except for the part of `upgrades_cost_nothing` that looks for a field which only the audit's own patched build stores.
+One clean run does not explain the halt. New lanes beside old nodes have still not been tried.
 
 **Two other finds of that tester.** After a noisy module was unmasked and masked again, the epoch warned `jet off` though hits kept coming (N2122, probably with N2100's cause). Under a mask of 62%, the stored peaks of near misses depend on the masked pixels, so a user metric can see them (N2123).
