@@ -1,5 +1,7 @@
 # Overload costs frames, not freshness
 
+[The redesign of sending](sending.md) has since replaced the windows and most of the orders that this entry describes. Its periods and depths remain.
+
 ## The problem
 
 At three times capacity results were stale most of the time, and at ten times up to 21 s old. Lanes already sent their
