@@ -38,7 +38,7 @@ chance that the next upset outlasts it. The promise is 1.7%.
 | Halving, about 1 s | 30; 2.2 s; 0.7% | 25; 2.1 s; 0.8% | 0 |
 | Halving after one move in ten, 0.3 to 4 s | 29; 3.7 s; 1.0% | 27; 3.4 s; 1.7% | 0 |
 
-- **A drifting jet cannot be commissioned.** It would hide a twofold upset, so the command gives up, usually after 15 moves.
+- **A drifting jet cannot be commissioned.** It would hide a twofold upset, so the command gives up. It first checks that after 15 moves.
 - **The promise covers the upsets that it sees.** Of 103 rare ones of over 1 s, 9 were missed or read too short, more often at 2% hits.
   An earlier run of 12 gave 3.0% in the last row, on the calm jet.
 - **The lag errs on the long side.** On the calm and wandering jets, a true 0.8 s never read shorter, but read up to 3.9 s. A true 0
