@@ -66,7 +66,8 @@ def test_steering_with_tokens_a_rejection_and_a_lost_reply(secure, page):
     wait_until(lambda: len(secure.replies) == 2)
     expect(page.locator("#reply")).to_contain_text("may or may not have moved")
     secure.replies_to_lose = 0
-    expect(page.locator("#reply")).to_contain_text("Accepted")
+    # "Accepted" shows only for a moment.
+    expect(page.locator("#reply")).to_contain_text("The move has settled")
     expect(page.locator("#change")).to_have_text("jet_um 0 → 7")
     assert [reply.status for reply in secure.replies.values()] == ["rejected", "accepted"]
 

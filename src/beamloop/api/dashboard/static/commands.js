@@ -224,7 +224,7 @@ function decide(command, line, { withdrawn = false } = {}) {
 async function tell(command, reply, line) {
   if (reply.status !== "accepted") {
     line("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reply.reason ?? reply.detail}`);
-  } else if (command.set || command.stop) line(...(await follow(command, line)));
+  } else if (command.set || command.stop) line(...(await follow({ ...command, epoch: reply.epoch ?? command.epoch }, line)));
   else line("better", `✓ Accepted.${command.reindex ? " The table of epochs shows which are indexed again, and how far that has come." : ""}`);
   forget(command);
 }
