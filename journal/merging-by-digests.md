@@ -51,7 +51,8 @@ All on a busy machine, in single runs that were not alternated.
 
 The second run was made before calls shared a trip. With that, the child took about 12,000 frames a second between its figures, and a new reference stopped it for 3 s.
 That rig flatters the merge's further threads, and has no real pipes. `centre.merge_intake` has both. On a machine at one and a half times its cores, it merged only 1,883 frames a second,
-and a longer run did not end within 100 s. **So 6,000 a second on real processes has not been shown.**
+and a longer run did not end within 100 s. On four less crowded cores, with 120,000 frames offered at 6,000 a second, it merged 3,457 a second and was up to 17.6 s behind.
+A likely cause, not confirmed, is that so short a run has a new reference every few seconds, and each stops the intake. Making it in a thread is the next step. **So 6,000 a second on real processes has not been shown.**
 
 | `centre.merge_plans` | 2,000 epochs | 216,000 |
 |---|---|---|
