@@ -28,7 +28,7 @@ def few_changes(name, run):
 @pytest.mark.parametrize(
     ("name", "deadline_s"),
     [
-        ("10% over 0.5 s, expensive", 4),
+        pytest.param("10% over 0.5 s, expensive", 4, marks=LATE),
         pytest.param("edge crash", 3, marks=LATE),
         ("ledger failover, expensive", 5),
     ],

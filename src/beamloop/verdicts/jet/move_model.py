@@ -4,8 +4,9 @@ On the log scale, the slices are
 
     level + drift + wander + counting noise + at most one event.
 
-An event is an upset that holds and ends, one that decays, one of no particular shape, or a step of the jet that looks
-like the end of an upset. Events lie within the move's `UpsetBound`, so a knob that cannot touch the jet has none.
+An event is an upset that holds and ends, one that decays, one that swells first, one of no particular shape, or a step
+of the jet that looks like the end of an upset. Events lie within the move's `UpsetBound`, so a knob that cannot
+touch the jet has none.
 
 Slices are joined into bins that widen away from the move, and the filters of `wander` run through them towards it. Each
 kind of noise and of event then has its own estimate of the level, and a weight by Bayes' rule. There are two sets of
@@ -41,8 +42,9 @@ _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
 }
 # Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
 _BEYOND_A_GUESS = {0.75: (0.002, 1.0, 0.03)}
-_BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.8, 0.005)}
+_BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.55, 0.005)}
 _BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
+_SWELLS = dict.fromkeys([0.12, 0.23, 0.35], (0.002, 0.1, 0.1))  # By the time of their peak, likewise.
 _SHAPELESS = 0.005, 0.2
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
 SHAPELESS_VARIANCE = 0.4**2  # That an upset of no particular shape adds to each bin.
@@ -200,6 +202,10 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
                 is_slow=share not in _DECAYS,
                 kind=first_kind_like(time * slice_s),
             )
+        for share, weights in _SWELLS.items():
+            ages = edges / (share * reach)
+            shapes.append(-np.diff((1 + ages) * np.exp(1 - ages)) / np.diff(ages))
+            add(weights, reach)
         rows.append((0, 0.0, *_SHAPELESS, 0, 0, 0, reach))
     shape_of, priors, expected, feared, step_at, is_slow, kind, lengths = np.array(rows).T
     return Events(
