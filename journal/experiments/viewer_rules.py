@@ -8,10 +8,11 @@ import statistics
 from contextlib import suppress
 from itertools import pairwise
 
+from beamloop.ledger.publishing.age_bound import AgeBound
+
 from beamloop.api.feed import Feed
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
-from beamloop.ledger.publishing.age_bound import AgeBound
 from tests.api.test_feed import CLUSTER, OWN_AGE_S, Hutch
 
 SEEDS = 40
