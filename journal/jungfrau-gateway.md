@@ -13,7 +13,7 @@ and the lanes are the same code. An image gained three fields: warnings, a bound
 A new subscriber has no backlog, so a restarted gateway can date frames without waiting for a pause.
 
 **One process, with a thread for each port.** Every subscriber gets every frame, so worker processes would each receive 16.8 GB/s, and a standby would save
-all frames a second time. Each thread copies its part into the frame without the GIL. Frames in shared memory, for several processes, were not built.
+all frames a second time. Each thread copies its part into the frame without the GIL. That has since been replaced by [a process for each port and a shared ring](jungfrau-ring.md).
 
 **Joining knows nothing of acquisitions.** A first design, dropped on paper, matched each port's acquisitions to the others'. One repeated end, or one restarted
 receiver, would have parted a port from the rest. Parts are now joined by frame number and by how often the numbers have fallen. Acquisitions are found afterwards.

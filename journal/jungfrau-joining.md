@@ -79,3 +79,4 @@ The virtual server's own frames were counted, and refused for their storage cell
 ## For a faster gateway
 
 A stretch of frames is steady if every port has the same id and first number as in the frame before, and numbers that rise together. No rule but the comparison of timestamps then acts.
+[The gateway with a ring](jungfrau-ring.md) uses that.
