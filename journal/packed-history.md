@@ -35,6 +35,30 @@ would: a store from before it, an unknown old entry, or an opening that did not 
 The first design also saved the remembered entries. But an agent's folder may outlast a backup that is put back, and it would then
 have restored the store from entries that no edge node held. Now the file can only spare reading, and never adds to what is known.
 
+## Figures
+
+`python -m benchmarks.system.old_control_plane` makes up the history of a hold, in the control log and in three etcd members, and runs
+two agents and three edge nodes on it. It has no ledger. These runs had four shared cores of a machine that was running all tests.
+
+| | 2,100 epochs | 21,700 |
+|---|---|---|
+| The active agent is killed: oldest watermark | 0.45 to 0.57 s | 0.46 to 0.59 s |
+| Every process is killed: fresh watermark | 7.1 to 7.6 s, and 2.6 to 3.1 on cores of its own | 8.3 to 11.5 s |
+| Agents; store nodes | 70 to 74 MB; 69 | 70 to 81 MB; 73 |
+| etcd's file | 3 MB | 29 MB |
+| Agents with empty disks read the control log | 1.0 s, on cores of its own | 9 to 10 s |
+
+**No run on real processes has reached 216,000 epochs.** One was stopped after seven minutes, while it was still writing the history.
+etcd's file then had 181 MB. That is probably the minute of history that etcd keeps, of buckets rewritten hundreds of times faster than
+a shift would, but it was not checked. The same history, made in one process with a dictionary for the store, gave:
+
+| | 2,100 epochs | 216,300 |
+|---|---|---|
+| The store's keys, and their values | 1,448; 0.5 MB | 4,194; 12.2 MB |
+| Taking in the whole map, as a new tenure does | 6 ms | 48 to 65 ms |
+| A reader's memory for the map | 0.7 MB | 9.2 MB |
+| Finding the oldest command | 0.2 ms | 0.8 ms |
+
 ## How it was checked
 
 Besides `tests/control/test_long_history.py`, the 302 tests of restores, backups, other pasts, corrections and late series were run
@@ -43,5 +67,8 @@ once with pages of 3 epochs, 4 recent ones, and 3 remembered entries. All passed
 ## What still grows
 
 - A lost store, or an agent with an empty disk, reads the whole control log once, and holds it in memory until it has finished.
-- `reindex` without named epochs goes through all epochs, and so does an edge node that is sent frames from before a change of mask.
+- `reindex` goes through all epochs. The first version decoded them within the decision, which would have lost the lease, so they are
+  now decoded beforehand in short steps: 9 s at 216,000, on loaded cores. Planning then took 0.2 to 0.6 s for named epochs. Rejecting one
+  for all epochs took 2.4 s, which can cost a takeover.
+- An edge node that is sent frames from before a change of mask goes through all epochs too.
 - The watermark is noted in the log twice a second. The notes of an epoch without any move are read at every start.
