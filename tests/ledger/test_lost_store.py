@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
+from beamloop.control.epoch_map import PREFIX, EpochMap, epoch_key, revision_writes
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
 from beamloop.ledger.recovery import final_results
 from beamloop.ledger.recovery.catch_up import CatchUp
@@ -145,8 +145,11 @@ def test_a_copy_that_tells_of_batches_or_epochs_that_are_gone_is_not_used():
         assert not await recall(hutch.host, nodes, held - of_kind(held, Kind.OUTCOMES), known)
         known.watermark = replace(known.watermark, frame=known.current.first_frame + 1)
         assert not await recall(hutch.host, nodes, held, known)
-        known.epochs.pop()
-        assert not await recall(hutch.host, nodes, held, known)
+        entries = await hutch.store.scan(PREFIX)
+        del entries[epoch_key(known.current.number)]
+        (shorter := EpochMap()).apply(entries, None)
+        assert len(shorter.epochs) == len(known.epochs) - 1
+        assert not await recall(hutch.host, nodes, held, shorter)
 
     hutch.run(story)
 
