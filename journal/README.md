@@ -72,6 +72,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Finding the batches of a range of frames](frame-index.md)
 - [Pixels yield to peak lists through one shared signal](archive-window.md)
 - [An archive node counts what has changed](archive-at-scale.md)
+- [The node's latency](the-node-s-latency.md)
 
 ## The control store
 
@@ -124,6 +125,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Measuring the beam centre and the distance](geometry-refinement.md)
 - [Finding the cell](cell-search.md)
 - [Connecting the geometry estimate and the cell search to a running cluster](advice.md)
+- [Giving up early on ice](cheap-failures.md)
 
 ## Verdicts
 
@@ -160,6 +162,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Integrating and merging live](live-merging.md)
 - [Leaving out a stretch](leaving-out-a-stretch.md)
 - [A metric of one's own](user-metrics.md)
+- [Merging by digests](merging-by-digests.md)
 
 ## Files
 

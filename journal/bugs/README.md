@@ -104,7 +104,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N690](N690-a-failing-merge-stayed-working.md) | 2 | fixed |
 | [N691](N691-a-vertical-polarisation-could-not-be-given.md) | 1 | fixed |
 | [N692](N692-a-large-mtz-file-was-refused.md) | 2 | fixed |
-| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | open |
+| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | fixed |
 | [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | fixed |
 | [N695](N695-differences-from-dials-on-real-frames.md) | 2 | fixed |
 | [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | open |
@@ -409,7 +409,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1885](N1885-nothing-is-merged-below-the-merged-figures.md) | 3 | fixed |
 | [N1886](N1886-enough-repeated-a-mended-failure.md) | 3 | fixed |
 | [N1887](N1887-a-requested-sample-had-no-crystals.md) | 3 | fixed |
-| [N1888](N1888-each-merge-plan-reads-every-epoch.md) | S | open |
+| [N1888](N1888-each-merge-plan-reads-every-epoch.md) | S | fixed |
 | [N1900](N1900-a-rolled-back-machine-opened-an-old-store.md) | 1 | fixed |
 | [N1901](N1901-the-watermarks-keepers-lay-in-too-few-racks.md) | 1 | fixed |
 | [N1902](N1902-two-full-disks-kept-the-store-sealed.md) | 2 | fixed |
@@ -433,7 +433,10 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2017](N2017-a-sparse-file-was-blamed-on-its-mask.md) | 3 | fixed |
 | [N2018](N2018-hashes-cost-most-of-a-machines-rate.md) | 2 | fixed |
 | [N2019](N2019-stale-at-five-times-the-capacity.md) | 2 | open |
+| [N2020](N2020-a-takeover-stalled-the-merge-of-many-epochs.md) | 2 | fixed |
+| [N2021](N2021-restarts-and-takeovers-grew-with-age.md) | ? | fixed |
 | [N2022](N2022-workers-starve-the-ledger.md) | 2 | fixed |
+| [N2023](N2023-frames-of-ice-swamped-the-indexer.md) | S | fixed |
 | [N2025](N2025-simulated-drift.md) | 3 | fixed |
 | [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | fixed |
 | [N2101](N2101-a-short-stall-dropped-near-misses.md) | 2 | fixed |
@@ -467,7 +470,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2275](N2275-halves-that-die-in-turn.md) | 3 | open |
 | N2276 | 3 | open |
 | N2277 | 3 | open |
-| [N2300](N2300-a-lack-of-cores-passes-for-a-full-network.md) | 3 | open |
+| [N2300](N2300-a-lack-of-cores-passes-for-a-full-network.md) | 3 | fixed |
 | [N2340](N2340-a-stale-correction-hides-weak-spots.md) | 2 | fixed |
 | [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
 | [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |
