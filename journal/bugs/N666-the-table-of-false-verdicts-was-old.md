@@ -23,3 +23,5 @@ or 0.7 s or more after it, nearly none was, since it is then a step of the jet. 
 Recorded runs were not played. On `long drop-outs` the intervals of hit rate and yield missed in 8 of 96 stays, which may be chance. The audit still does not judge the 5%.
 
 **Test.** What is missing is a measurement. So the expected failure in `tests/verdicts/test_published_figures.py` only reads the sizes in the manual's table.
+
+**Under the one model.** The figures above are of the earlier rules. [The model's entry](../one-model-for-verdicts.md) has what was run since, which is at most 200 idle moves a jet.

@@ -29,3 +29,6 @@ The drill ran three times each, alternately, on 32 quiet cores. 0.5.0 had 90, 90
 All frames were saved. All ten verdicts were then played in virtual time, with the expensive indexer and no fault (20 seeds). 0.5.0 and today's code had the
 same medians and worst times. The halved hit rate was late 8 times, the doubled one 7 times, and no other ever. So a third late verdict, as in the run
 with 70%, is not explained.
+
+**Under the one model.** Believing the declared 1.2 s called twofold changes in 1.5 to 1.9 s, and gave 5 false verdicts in 30 first moves whose declaration was too short.
+So [the fear of slower upsets stays](../one-model-for-verdicts.md#should-a-declared-upset_s-be-believed) for declared knobs. The drill was not run again.

@@ -47,6 +47,7 @@ _BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
 _SWELLS = dict.fromkeys([0.12, 0.23, 0.35], (0.002, 0.1, 0.1))  # By the time of their peak, likewise.
 _SHAPELESS = 0.005, 0.2
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
+SHORTEST_SWELL_S = 0.45  # A decay stands in for one that peaks sooner.
 SHAPELESS_VARIANCE = 0.4**2  # That an upset of no particular shape adds to each bin.
 
 
@@ -203,6 +204,8 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
                 kind=first_kind_like(time * slice_s),
             )
         for share, weights in _SWELLS.items():
+            if share * reach * slice_s < SHORTEST_SWELL_S:
+                continue
             ages = edges / (share * reach)
             shapes.append(-np.diff((1 + ages) * np.exp(1 - ages)) / np.diff(ages))
             add(weights, reach)
