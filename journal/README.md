@@ -146,6 +146,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [What real processes added to the virtual figures](verdicts-on-real-processes.md)
 - [Measuring a knob](commissioning.md)
 - [A knob's kind decides whether its verdicts wait](knob-kinds.md)
+- [One model for verdicts](one-model-for-verdicts.md)
 
 ## Trials and tuning
 

@@ -104,7 +104,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N690](N690-a-failing-merge-stayed-working.md) | 2 | fixed |
 | [N691](N691-a-vertical-polarisation-could-not-be-given.md) | 1 | fixed |
 | [N692](N692-a-large-mtz-file-was-refused.md) | 2 | fixed |
-| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | fixed |
+| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | open |
 | [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | fixed |
 | [N695](N695-differences-from-dials-on-real-frames.md) | 2 | fixed |
 | [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | open |
@@ -434,7 +434,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2018](N2018-hashes-cost-most-of-a-machines-rate.md) | 2 | fixed |
 | [N2019](N2019-stale-at-five-times-the-capacity.md) | 2 | open |
 | [N2020](N2020-a-takeover-stalled-the-merge-of-many-epochs.md) | 2 | fixed |
-| [N2021](N2021-restarts-and-takeovers-grew-with-age.md) | ? | fixed |
+| [N2021](N2021-restarts-and-takeovers-grew-with-age.md) | 2 | fixed |
 | [N2022](N2022-workers-starve-the-ledger.md) | 2 | fixed |
 | [N2023](N2023-frames-of-ice-swamped-the-indexer.md) | S | fixed |
 | [N2025](N2025-simulated-drift.md) | 3 | fixed |
