@@ -24,7 +24,7 @@ Three of the node's own guesses then made it worse.
 |---|---|---|
 | A slow commit means a saturated disk | It was true 63 to 96% of the time on a disk in memory | Only syncs and direct writes are timed, less the time that the thread ran or waited for a core. On a disk in memory it is 0%. On the machine's virtual disk it was 100%, rightly |
 | Bytes that wait in a socket mean a full network | BBR paces down to a slow reader, so it was true 30% of the time on loopback. Second copies were then put off, and read back | Second copies go under Reno: 0%, and 265 hits/s in place of 209 |
-| A slow save means that the archive should give way | After 1.5 s of any shortage the archive took one fetch, and rested eight times as long. It went on only once half of the disk was full. That is the lag of 3 to 14 s. The later fixes had made a hit 1 ms dearer, which probably only made the shortage last | Deleted. A pull waits only for a full network, or if it must read from a disk that is behind |
+| A slow save means that the archive should give way | After 1.5 s of any shortage the archive took one fetch, and rested eight times as long. It went on only once half of the disk was full. That is one cause of the lag of 3 to 14 s | Deleted. A pull waits only for a full network, or if it must read from a disk that is behind |
 
 The writer also guessed from a copy's wait whether its partner's disk was behind. The partner now says so itself.
 
@@ -77,3 +77,24 @@ speed at which a last copy is repaired there.
 **Both targets are missed.** The first two rows had the chaining loop. One node ends near 460 hits/s on these cores even with records made beforehand, on 2.5 cores. Of that time, 61% is the kernel's:
 21% goes into waking and switching threads, 11% into TCP's copies, and 6% into the copy to the file. Python takes 15%, TLS 8% and checksums 6%. So a shared ring, `vmsplice` and reused files could each save under a tenth of the
 node's time, and none was built. The next step is fewer changes of thread: a process that takes a lane's record, writes it and copies it with blocking calls, as in [logs-on-a-machine.md](logs-on-a-machine.md).
+
+## Against 0.6.0
+
+8477ec65 and 0147435f took turns on the quiet machine. Every run is given in order, and every one of `pixel_path` passed its checks.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| The reducer alone at 2% hits, frames/s | 11,579; 11,657; 11,845 | 11,321; 11,598; 11,160 |
+| `whole_machine --shares 0.8 --seconds 12`: saved a second. No run held the rate | 3,277; 3,251; 3,334 | 7,096; 7,345; 6,946 |
+| The same: capture to viewer, p99 in ms | 1,685; 1,343; 1,191 | 701; 642; 1,043 |
+| `pixel_path --cores 12 --lanes-per-edge 4 --warm-up-s 12 --seconds 10`: hits/s | 235; 198; 247 | 330; 439; 329 |
+| The same: acknowledged, p99 in s | 6.4; 4.1; 6.2 | 3.2; 1.2; 4.1 |
+| The same: CPU ms a hit, lane and node | 22.4; 22.4; 22.0 | 21.1; 19.9; 21.3 |
+| The same: seconds that the archive fell behind | 1.3; 18.4; 1.2 | **7.2; 2.7; 6.2** |
+| With `--cores 8 --hits-per-s 375 --warm-up-s 6`: hits/s | | 352; 369; 350 |
+| The same: acknowledged, p99 in s | | 3.4; 2.2; 2.9 |
+| The same: seconds that the archive fell behind | | 1.3; 0.6; 1.4 |
+| 12 cores on the machine's virtual disk, for 5 s | | 295 hits/s; p99 5.2 s; the archive 0.9 s behind |
+
+So the archive's giving way was not the whole cause of its lag ([N2320](bugs/N2320-the-archive-still-falls-behind.md)). And 0.6.0 has that lag too, in one run of three, so the later fixes did not bring it.
+Offered 700 on 6 cores, with a credit of 0.4 s, a machine saved 352 hits/s on 6.0 busy cores in one run, and dropped the rest. That is more than two of the runs on 12 cores saved, so more cores still give next to nothing.
