@@ -380,6 +380,11 @@ async def lose_a_final_epoch(hutch):
     await asyncio.sleep(0.5)
     hutch.beam_on = False
     await hutch.until(lambda: hutch.seen.results[0].state == "final")
+    # An outcome that is still on its way would be saved after the loss.
+    hits = is_hit(np.arange(hutch.captured)).sum()
+    await hutch.until(
+        lambda: sum(result.remote.hits_refined for result in hutch.seen.results.values()) == hits
+    )
     for name in EDGES:
         hutch.world.wipe(name)
         hutch.world.start(name)

@@ -254,9 +254,9 @@ def test_a_series_that_is_evenly_late_from_its_start_does_not_pass_for_fresh():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each series' clock is learnt anew.")
 def test_the_start_of_each_short_series_in_an_outage_is_fresh():
-    hutch = Hutch()
+    """About three seeds in eight pass by chance, so all of eight must."""
 
-    async def story():
+    async def story(hutch):
         hutch.world.power_loss("store0")
         hutch.beam_on = False
         for run in range(2, 7):
@@ -265,7 +265,8 @@ def test_the_start_of_each_short_series_in_an_outage_is_fresh():
         await asyncio.sleep(0.3)
         assert (await glimpse(hutch)).age_s < 1
 
-    hutch.run(story)
+    for hutch in map(Hutch, range(8)):
+        hutch.run(lambda hutch=hutch: story(hutch))
 
 
 def test_frames_of_a_lane_that_was_behind_before_the_outage_do_not_pass_for_fresh():
