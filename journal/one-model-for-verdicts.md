@@ -92,6 +92,9 @@ A measured knob is spared it, since a longer upset is part of its 1/(n+1).
 
 **The weights are not well determined.** This fear, that of a rough jet, the odds and the weights of upsets were each set between tests with fixed seeds that pull
 opposite ways. Several of those pass narrowly. They need runs of thousands of moves.
+One pair could not both be met. Expecting slow decays on a jet that may drift calls changes behind a shift's first dips within 11 s, and loses a twofold change on a drifting jet at 1.5 s.
+Weighing them by powers of 0.1 to 1 of the jet's calmness never gave both. The drifting jet was preferred, and the other is an expected failure, which 0.6.0 passed.
+That change came after the table above, and touches only knobs with a wait.
 
 ## The ring
 

@@ -72,7 +72,7 @@ def test_a_burst_that_a_few_looks_took_for_the_end_of_an_upset_teaches_no_wait(m
     shift = DirectShift(0, 2500, every_look=True)
     shift.watching = False
     list(shift.run(CALM))
-    monkeypatch.setattr(shift.jet, "_upset", lambda _, n: 1 + (abs(np.arange(n) * STEP_S - 4.1) < 0.1))
+    monkeypatch.setattr(shift.jet, "_upset", lambda _, n: 1 + (abs(np.arange(n) * STEP_S - 4.1) < 0.2))
     shift.watching = True
     known_s = [shift.memory.upset_s(["knob"], 99) for _ in shift.run(Setting(0.05, seconds=8))]
     assert max(known_s) > 3

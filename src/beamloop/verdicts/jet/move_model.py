@@ -119,7 +119,8 @@ def level_at_move(
         fit = grid.model.towards_the_move(blurred, widths_s, events.shapes[:0], points)
         log_likelihood[-1], centres[-1], variances[-1] = fit.log_likelihood, fit.level, fit.variance
     likelihood = np.exp(log_likelihood - log_likelihood.max())
-    usual = (events.expected + grid.habits[events.kind])[:, None]
+    calmness = np.where(events.is_slow[:, None], grid.model.calmness[points], 1.0)
+    usual = events.expected[:, None] * calmness + grid.habits[events.kind][:, None]
     # The single slices tell the kinds of noise apart better than the bins do.
     likelihood *= grid.learnt[points] / ((likelihood * usual).sum(axis=0) * grid.expected[points] + 1e-200)
     expected = likelihood * usual * grid.expected[points]
