@@ -471,6 +471,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N2276 | 3 | open |
 | N2277 | 3 | open |
 | [N2300](N2300-a-lack-of-cores-passes-for-a-full-network.md) | 3 | fixed |
+| [N2320](N2320-the-archive-still-falls-behind.md) | S | open |
+| [N2321](N2321-narrow-networks-still-delay-rows.md) | 2 | open |
 | [N2340](N2340-a-stale-correction-hides-weak-spots.md) | 2 | fixed |
 | [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
 | [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |

@@ -9,6 +9,7 @@ from beamloop.control import commissioned
 from beamloop.control.commissioned import Commissioning
 from beamloop.control.store import open_store
 from beamloop.ledger.commissioned_knobs import FILE_NAME, CommissionedKnobs, measured_in
+from beamloop.ledger.judging.kept_moves import stored_memory
 from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET_S, KnobMemory, Move
 from tests.control.bench import Bench
 
@@ -57,6 +58,17 @@ def test_the_next_experiment_begins_with_what_the_last_had_measured(tmp_path, mo
         memory, _ = await start_ledger(bench)
         assert memory.measured["jet_um"] == (0.6, 59, -1)
         assert commissioned.decoded(await bench.store.get(commissioned.KEY))["jet_um"].holds
+
+    bench.run(story)
+
+
+def test_a_trial_knows_of_a_long_upset_that_was_measured():
+    bench = Bench(recorded=True)
+
+    async def story():
+        await commissioned.keep(bench.store, replace(MEASURED, upset_s=9.0), 100.0)
+        memory = await stored_memory(bench.store, bench.cluster.instrument.knobs)
+        assert memory.upset_s(["jet_um"], 12) == 9.0
 
     bench.run(story)
 

@@ -15,8 +15,10 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import KnobConfig
+from beamloop.control import commissioned
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
+from beamloop.ledger.commissioned_knobs import measured_in
 from beamloop.net.host import Host
 from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves, for_next_experiment
 
@@ -32,6 +34,7 @@ async def stored_memory(store: Store, knobs: Mapping[str, KnobConfig]) -> KnobMe
     memory = KnobMemory(knobs)
     if stored := await store.get(MOVES_KEY):
         memory.learn(msgspec.json.decode(stored, type=Moves))
+    memory.measured = measured_in(commissioned.decoded(await store.get(commissioned.KEY)), knobs)
     return memory
 
 
