@@ -146,6 +146,9 @@ class Records:
     rows: Table
     details: Table
     bulk: bytes | memoryview = b""
+    values: bytes = (
+        b""  # Of frames: see `model.values`. Values that came later have a ROWS batch without rows.
+    )
 
 
 ROW_TYPE: dict[Kind, np.dtype[Any]] = {
