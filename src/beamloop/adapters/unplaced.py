@@ -40,7 +40,7 @@ async def find_unplaced(
 
 def _gaps(epochs: Sequence[Epoch]) -> Iterator[AskRange]:
     """The epochs of one run tile its frames, so the gaps lie before, between and after the runs."""
-    after = _LOWEST, _LOWEST
+    after = 0, _LOWEST
     for run, group in groupby(sorted(epochs, key=lambda epoch: epoch.place), lambda epoch: epoch.run):
         its = list(group)
         yield AskRange(*after, its[0].first_frame, run)

@@ -16,6 +16,7 @@ from beamloop.config.tags import TagsConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
+from beamloop.model.value_names import MAX_VALUES, PULSE_ID, ValueType, require_name
 
 Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive", "metric"]
 REMOTE_ROLES: frozenset[Role] = frozenset({"broker", "worker", "archive"})
@@ -67,6 +68,7 @@ class Cluster(Section, frozen=True):
     store: StoreConfig = StoreConfig()
     verdicts: VerdictConfig = VerdictConfig()
     tags: TagsConfig = TagsConfig()
+    values: dict[str, ValueType] = {}  # What each shot has of its own, such as a pulse id or a position.
     metrics: dict[MetricName, MetricConfig] = {}
     # A folder of secrets, with which peers are authenticated and the link is encrypted. It must be made first, by
     # `beamloop init`, so there is no default. Any address but loopback needs it. See journal/api-safety.md.
@@ -84,6 +86,10 @@ class Cluster(Section, frozen=True):
             raise InputError(
                 f"{self.experiment!r} cannot name an experiment's folder. Use up to 64 of A-Z, a-z, 0-9 and _.-"
             )
+        for name in self.values:
+            require_name(name)
+        if len(self.values) > MAX_VALUES or self.values.get(PULSE_ID, "int") != "int":
+            raise InputError(f'[values] may name up to {MAX_VALUES} values, and {PULSE_ID} must be an "int"')
         listening = [node for node in self.node if node.address]
         ports = [node.address for node in listening] + [node.second_address for node in listening]
         for name, count in Counter(node.name for node in self.node).items():
