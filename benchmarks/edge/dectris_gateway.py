@@ -9,10 +9,10 @@ The data go to TMPDIR.
 
 import argparse
 import asyncio
+import os
 import sys
 import tempfile
 import time
-from collections import Counter
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -36,22 +36,13 @@ from beamloop.science.pixels import decompress
 from beamloop.science.reducer import Reducer
 from beamloop.storage.offline import read_folder
 from benchmarks.edge.dectris_mock import CELL, N_BLANKS, PHOTON_EV, MockDetector
-from benchmarks.ledger.ledger_rig import cpu_s
+from benchmarks.edge.gateway_costs import print_costs, seconds_so_far
 from tests.adapters.simplon import serving_time
 from tests.adapters.stream2 import end, start
 from tests.science.frames import numbered
 
 WARM_UP_HZ, WARM_UP_S = 50, 10
 FINAL_WITHIN_S = 60
-
-
-def cpu_by_role(supervisor):
-    used = Counter(detector=time.process_time())
-    for name, process in supervisor.processes.items():
-        children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
-        role = next((it for it in ("gateway", "edge") if name.startswith(it)), "others")
-        used[role] += sum(map(cpu_s, [process.pid, *children]))
-    return used
 
 
 def counted(cluster):
@@ -73,7 +64,7 @@ async def measure(path, socket, detector, simplon, options):
                 if gauges["frames_lost_total"] or supervisor.crashes:
                     raise SystemExit(f"frames were lost: {gauges} {supervisor.crashes}")
                 if gauges["frames_saved_total"] == len(detector.sent):
-                    return time.monotonic(), cpu_by_role(supervisor), len(detector.sent)
+                    return time.monotonic(), seconds_so_far(supervisor, [os.getpid()]), len(detector.sent)
             await asyncio.sleep(0.02)
 
     async with Supervisor(path) as supervisor:
@@ -88,10 +79,10 @@ async def measure(path, socket, detector, simplon, options):
             before = await all_saved()
             waited_s = await asyncio.to_thread(detector.send, socket, options.rate, options.seconds)
             seconds, used, frames = (now - then for now, then in zip(await all_saved(), before, strict=True))
-        costs = ", ".join(f"{role} {1000 * it / frames:.2f}" for role, it in sorted(used.items()))
+        print_costs(used, frames, seconds)
         print(
             f"{frames / seconds:.0f} frames/s of {len(detector.messages[0]) / 1e6:.2f} MB; the detector held an "
-            f"image for {waited_s:.2f} s at most. CPU ms a frame: {1000 * used.total() / frames:.2f} ({costs})"
+            f"image for {waited_s:.2f} s at most."
         )
         await asyncio.to_thread(socket.send, end())
         hits = sum(place >= N_BLANKS for place in detector.sent)

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import numpy as np
 
+from beamloop.adapters.gateway.serving import alongside
 from beamloop.api.client.client import connect
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
@@ -33,9 +34,9 @@ from beamloop.net.health import Health, HealthRequest
 from beamloop.science.pixels import MASKED, decompress
 from beamloop.science.reducer import reducer_for
 from beamloop.storage.offline import read_folder
-from benchmarks.edge.dectris_gateway import counted, cpu_by_role
+from benchmarks.edge.dectris_gateway import counted
+from benchmarks.edge.gateway_costs import print_costs, seconds_so_far
 from benchmarks.edge.jungfrau_mock import N_BLANKS, be_port, detector_of, simulate
-from benchmarks.ledger.ledger_rig import cpu_s
 
 WARM_UP_HZ, WARM_UP_S = 20, 10
 
@@ -44,28 +45,26 @@ async def measure(path, addresses, modules, places, options):
     def answers():
         return [orders.recv() for orders in modules.values()]
 
-    def used():
-        cpu = cpu_by_role(supervisor)
-        cpu["detector"] = sum(cpu_s(it.pid) for it in modules)
-        coordinator = supervisor.processes["gateway"].pid
-        for child in Path(f"/proc/{coordinator}/task/{coordinator}/children").read_text().split():
-            is_port = "sls.port" in Path(f"/proc/{child}/cmdline").read_text()
-            cpu["gateway's ports" if is_port else "gateway's lanes"] += cpu_s(child)
-        return cpu
+    async def progress(marks):
+        """Notes the frames that are saved by the end of each second."""
+        while True:
+            marks.append(
+                (await caller.call(HealthRequest(), Health, timeout_s=10)).gauges["frames_saved_total"]
+            )
+            await asyncio.sleep(1 - (time.monotonic() - began) % 1)
 
     async def acquire(n_before, rate_hz, places):
-        """Returns the seconds until the last frame was saved, and the CPU seconds until then."""
-        began, before, settled = time.monotonic() + 0.05, used(), -1
+        """Returns when the last frame was saved, and what each port of the mock says of its own delays."""
         for orders in modules.values():
             orders.send((1 + n_before, began, rate_hz, places))
-        await asyncio.to_thread(answers)
+        delays, settled = await asyncio.to_thread(answers), -1
         settled_at = time.monotonic()
-        while settled < n_before + len(places) and time.monotonic() < settled_at + 60 - 55 * bool(n_before):
+        while settled < n_before + len(places) and time.monotonic() < settled_at + 60 - 58 * bool(n_before):
             gauges = (await caller.call(HealthRequest(), Health, timeout_s=10)).gauges
             if (total := gauges["frames_saved_total"] + gauges["frames_lost_total"]) > settled:
-                settled, settled_at, after = total, time.monotonic(), used()
+                settled, settled_at = total, time.monotonic()
             await asyncio.sleep(0.02)
-        return settled_at - began, after - before
+        return settled_at, delays
 
     async with Supervisor(path) as supervisor:
         cluster = supervisor.cluster
@@ -82,8 +81,13 @@ async def measure(path, addresses, modules, places, options):
         supervisor.start("gateway", [sys.executable, "-m", "beamloop", *gateway])
         await asyncio.to_thread(answers)
         with closing(Caller(host_in(cluster, "benchmark"), cluster.instrument.counter)) as caller:
+            began = time.monotonic() + 0.05
             await acquire(0, WARM_UP_HZ, np.arange(WARM_UP_HZ * WARM_UP_S) % (N_BLANKS + 1))
-            seconds, cpu = await acquire(WARM_UP_HZ * WARM_UP_S, options.rate, places)
+            pids, marks = [it.pid for it in modules], []
+            before, began = seconds_so_far(supervisor, pids), time.monotonic() + 0.05
+            async with alongside(progress(marks)):
+                ended, delays = await acquire(WARM_UP_HZ * WARM_UP_S, options.rate, places)
+            used, elapsed_s = seconds_so_far(supervisor, pids) - before, time.monotonic() - began
         async with asyncio.timeout(120):
             while not (counts := await asyncio.to_thread(counted, cluster)):
                 await asyncio.sleep(0.5)
@@ -94,8 +98,12 @@ async def measure(path, addresses, modules, places, options):
             raise SystemExit(f"processes crashed: {supervisor.crashes}")
     print("With the warm-up, the results count {} of {} frames and {} hits, with {} indexed.".format(*counts))
     print(f"{steady} of those frames lie in steady epochs.")
-    print(*{warning[:80] for result in results for warning in result.warnings}, sep="\n")
-    return seconds, cpu
+    print(*{warning[:60] for result in results for warning in result.warnings}, sep="\n")
+    print("Saved in each second:", *np.diff(marks).astype(int))
+    behind_s, n_dropped = np.max(delays, axis=0)
+    print(f"The mock's ports were at most {behind_s:.2f} s behind, and dropped up to {n_dropped:.0f} frames.")
+    print_costs(used, marks[-1] - marks[0], elapsed_s)
+    return ended - began
 
 
 def check_stored(cluster, detector, photons, places):
@@ -158,12 +166,11 @@ def main():
         write_cluster(
             Cluster(detector, instrument, IndexingConfig("a.cell"), nodes), path := folder / "cluster.toml"
         )
-        seconds, cpu = asyncio.run(measure(path, addresses, modules, places, options))
+        seconds = asyncio.run(measure(path, addresses, modules, places, options))
         saved, whole = check_stored(read_cluster(path), mock, photons, places)
-    costs = ", ".join(f"{role} {1000 * it / saved:.2f}" for role, it in sorted(cpu.items()))
     print(
         f"{saved} of {count} frames are right on two edge nodes, {whole} of them whole. The last was saved "
-        f"{seconds - options.seconds:.2f} s after the end: {whole / seconds:.0f} frames/s. CPU ms a frame: {costs}"
+        f"{seconds - options.seconds:.2f} s after the end: {whole / seconds:.0f} frames/s."
     )
 
 

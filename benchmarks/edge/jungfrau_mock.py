@@ -85,14 +85,20 @@ def simulate(folder, detector):
 
 
 def be_port(detector, port, address, words, orders):
-    """Each order is an acquisition: its first number, when it begins, its rate, and its frames' places in `words`."""
+    """Each order is an acquisition: its first number, when it begins, its rate, and its frames' places in `words`.
+
+    The answer is how far the port fell behind, and how many frames it dropped.
+    """
     # A file's cache has large pages, unlike shared memory. That halves the kernel's work on both sides.
     pool, size = os.open(tempfile.gettempdir(), os.O_TMPFILE | os.O_RDWR), 2048 * detector.rows
     os.write(pool, np.array([frame[detector.rows * port :][: detector.rows] for frame in words]))
     form = detector.header(port, _SOME_NUMBER, _SOME_INDEX, _SOME_TICKS / 1e7)
     for example, name in (_SOME_NUMBER, b"number"), (_SOME_INDEX, b"index"), (_SOME_TICKS, b"ticks"):
         form = form.replace(b"%d" % example, b"%%(%s)d" % name)
-    link = socket.create_server(split_address(address)).accept()[0]
+    server = socket.create_server(split_address(address))
+    # Linux's usual choice. BBR paces its segments by timers, and nearly stops for 0.2 s every 10 s.
+    server.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    link = server.accept()[0]
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     link.sendall(_GREETING + _READY)
     link.recv(len(_GREETING) + len(_READY) + 3, socket.MSG_WAITALL)  # Its greeting and its subscription.
@@ -112,11 +118,14 @@ def be_port(detector, port, address, words, orders):
         if not wait(time.monotonic() + 1, orders):
             continue
         first, began, rate_hz, places = orders.recv()
+        most_behind_s, n_dropped = 0.0, 0
         for index, place in enumerate(places.tolist()):
             if (behind_s := time.monotonic() - began - index / rate_hz) < 0:
                 wait(max(began + index / rate_hz, time.monotonic() + _LEAST_WAIT_S))
             elif behind_s > HIGH_WATER_MARK / rate_hz and index < len(places) - 1:
+                n_dropped += 1
                 continue
+            most_behind_s = max(most_behind_s, behind_s)
             header = form % {
                 b"number": first + index,
                 b"index": index,
@@ -129,4 +138,4 @@ def be_port(detector, port, address, words, orders):
             while sent < size:
                 sent += os.sendfile(link.fileno(), pool, place * size + sent, size - sent)
         link.sendall(b"\x02" + len(END).to_bytes(8) + END)
-        orders.send(None)
+        orders.send((most_behind_s, n_dropped))

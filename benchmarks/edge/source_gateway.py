@@ -32,6 +32,7 @@ from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.offline import read_folder
 from benchmarks.edge.dectris_mock import CELL, N_BLANKS, MockDetector
+from benchmarks.edge.gateway_costs import print_costs, seconds_so_far
 
 WARM_UP_FRAMES, BLOCK_FRAMES, LANE_RUN = 200, 8, 1000
 SOURCE = f"""
@@ -67,9 +68,11 @@ async def by_gateway(supervisor, path, count):
     ) as caller:
         await saved(WARM_UP_FRAMES)
         await asyncio.sleep(5)  # For the lanes' reducers.
-        began = time.monotonic()
+        before, began = seconds_so_far(supervisor, []), time.monotonic()
         path.with_name("go").touch()
-        return await saved(count) - began
+        seconds = await saved(count) - began
+    print_costs(seconds_so_far(supervisor, []) - before, count - WARM_UP_FRAMES, seconds)
+    return seconds
 
 
 async def by_lane(cluster, pool, places):

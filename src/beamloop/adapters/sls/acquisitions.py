@@ -58,7 +58,7 @@ class Acquisitions:
         self.recent = {self.latest.key: self.latest}  # By key.
         self.dead_modules = DeadModules(layout.rows)
         self._random, self._layout, self._free = random, layout, free
-        self._lockstep = Lockstep(layout.n_ports)
+        self.lockstep = Lockstep(layout.n_ports)
         self._last: Position | None = None  # The highest that has been counted in the latest acquisition.
         self._last_time_s = 0.0
         self._accepted: Joined | None = None  # The latest frame that the joiner has accepted.
@@ -117,7 +117,7 @@ class Acquisitions:
         ):
             handed = self._frame((model.position[0], number), time_s)
             handed.settings, handed.published_after = frozenset(settings), published_after
-            self._lockstep.note(number, own_flashes)
+            self.lockstep.note(number, own_flashes)
             self._place(handed, own_slots, {}, model, arrived_at)
             yield handed
 
@@ -138,7 +138,7 @@ class Acquisitions:
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
         self._last, self._last_time_s = None, 0.0
-        self._lockstep.begin()
+        self.lockstep.begin()
         self.recent[self.latest.key] = self.latest
         if len(self.recent) > _MOST_RECENT:
             del self.recent[next(iter(self.recent))]
@@ -200,7 +200,7 @@ class Acquisitions:
             tuple(warnings),
         )
         handed.published_after = max(arrival.published_after for arrival in used)
-        self._lockstep.note(joined.position[1], flashes)
+        self.lockstep.note(joined.position[1], flashes)
         lost = {
             part.place: n_packets - part.packet_number for part in parts if part.packet_number < n_packets
         }
@@ -214,7 +214,7 @@ class Acquisitions:
 
         `lost` has the numbers of lost packets by place.
         """
-        if min(slots) >= 0 and not (lost or self._lockstep.masked or joined.refused):
+        if min(slots) >= 0 and not (lost or self.lockstep.masked or joined.refused):
             handed.slots = tuple(slots)
             self.dead_modules.note((), now)
             return
@@ -245,7 +245,7 @@ class Acquisitions:
     def _why_masked(self, place: int, slot: int, joined: Joined) -> str:
         if slot == MASKED:
             return troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT
-        return troubles.OUT_OF_STEP if place in self._lockstep.masked else ""
+        return troubles.OUT_OF_STEP if place in self.lockstep.masked else ""
 
     def _lost(self, position: Position, time_s: float, reason: str) -> RingFrame:
         return replace(self._frame(position, time_s), why_lost=reason, warnings=(troubles.DROPPED + reason,))

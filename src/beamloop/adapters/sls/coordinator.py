@@ -92,6 +92,7 @@ class Coordinator:
                 self._read_reports()
             self._admission.decide(self._numbers, sum(map(self._n_frames_in, self._lent)), now)
             await self._deal(now)
+            self._ring.in_step[0] = self.acquisitions.lockstep.in_step
             is_drained = self._joining.is_empty and (self._hung_up or 2 * n_clear >= len(self._readers))
             for lane in self._waiting_lanes():
                 made_at = self._requests[lane].made_at

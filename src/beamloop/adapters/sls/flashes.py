@@ -25,7 +25,7 @@ class Flashes:
 
     def __init__(self) -> None:
         # By settings, since each storage cell has its own pedestals: the last part, the usual rises, and a count.
-        self._known: dict[int, tuple[Array, Array, int]] = {}
+        self._known: dict[int, tuple[Array | None, Array, int]] = {}
         self._flashed_in = np.zeros(
             (_MOST_PACKETS, ROWS_A_PACKET * PACKET_COLUMNS), np.int64
         )  # By pixel: the part.
@@ -33,12 +33,17 @@ class Flashes:
         packet = np.zeros((1, ROWS_A_PACKET * PACKET_COLUMNS), np.uint16)
         _count_flashes(packet, packet, np.zeros(1), 1.0, self._flashed_in, 0)  # This loads the kernel.
 
+    def leave_out(self, settings: int) -> None:
+        """A part goes by unseen. The one before it may be overwritten from now on."""
+        if known := self._known.get(settings := settings & SETTING_BITS):
+            self._known[settings] = None, *known[1:]
+
     def has_one(self, pixels: Array, settings: int) -> int:
         """1 or 0, or -1 while too few parts have been seen."""
         packets, settings = pixels.reshape(len(pixels) // ROWS_A_PACKET, -1), settings & SETTING_BITS
-        before, usual, n_seen = self._known.get(settings) or (packets, np.zeros(len(packets)), 0)
-        self._known[settings] = packets, usual, n_seen + 1
-        if not n_seen:
+        before, usual, n_seen = self._known.get(settings) or (None, np.zeros(len(packets)), 0)
+        self._known[settings] = packets, usual, n_seen + (before is not None or not n_seen)
+        if before is None:
             return -1
         self._part, weight = self._part + 1, 1 / min(n_seen, _PARTS_AVERAGED)
         n_flashes = _count_flashes(packets, before, usual, weight, self._flashed_in, self._part)

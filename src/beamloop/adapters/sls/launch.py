@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from beamloop.adapters.files.sls_ports import PORT_SHAPES
 from beamloop.adapters.gateway import serving
 from beamloop.adapters.gateway.launching import lanes_of_workers, private_address, run_child
@@ -78,7 +80,8 @@ def run_gateway(
     buffer_bytes = buffer_gib * 2**30 if buffer_gib else max(min(frame_bytes * rate_hz, memory / 4), 4 << 30)
     n_slots = max(int(_RING_SHARE * buffer_bytes / frame_bytes), _LEAST_SLOTS)
     usual_slots = min(max(math.ceil(_USUAL_S * rate_hz), _LEAST_USUAL_SLOTS), n_slots)
-    ring = Ring(Layout(len(addresses), rows // len(addresses), n_slots, usual_slots, stride=stride))
+    layout = Layout(len(addresses), rows // len(addresses), n_slots, usual_slots, stride=stride)
+    ring = Ring(replace(layout, rate_hz=math.ceil(cluster.detector.rate_hz)))
     shares = Shares(int((1 - _RING_SHARE) * buffer_bytes / len(lanes)), -(-cores // len(lanes)))
     host, pipes = host_in(cluster, f"gateway{lanes.start}"), [_pipe() for _ in addresses]
 

@@ -19,13 +19,19 @@ _PROVEN = 20.0  # At a low hit rate, eight hits.
 _TOGETHER = -3.0
 _LEAST_FLASH_RATE = 0.04  # It bounds a win at 2.6.
 _FRAMES_AVERAGED = 200
+_LEAST_HITS = 32  # By then, each port that spots reach has flashed.
 
 
 class Lockstep:
-    """`masked` has the places to leave out, so that no two of the others are known to be out of step."""
+    """`masked` has the places to leave out, so that no two of the others are known to be out of step.
+
+    `in_step` says that this acquisition's hits have spoken clearly against a shift between any ports that have flashed.
+    """
 
     def __init__(self, n_ports: int) -> None:
         self.masked: frozenset[int] = frozenset()
+        self.in_step = False
+        self._n_hits, self._have_flashed = 0, np.zeros(n_ports, bool)
         self._scores = np.zeros((MOST_SHOTS_APART, n_ports, n_ports))  # By shift, first port and second port.
         self._apart = np.zeros(self._scores.shape, bool)
         self._recent = deque[Sequence[int]](maxlen=MOST_SHOTS_APART + 1)
@@ -37,6 +43,7 @@ class Lockstep:
         """A new acquisition can begin out of step, or in step again. A masked port stays so until hits show that."""
         self._scores = np.where(self._apart, _PROVEN / 2, 0.0)
         self._recent.clear()
+        self.in_step, self._n_hits, self._have_flashed[:] = False, 0, False
 
     def note(self, number: int, flashes: Sequence[int]) -> None:
         """Take in a frame's flashes by place: 1, 0, or -1 where it is not known."""
@@ -63,6 +70,9 @@ class Lockstep:
         apart = (self._scores >= _PROVEN) | (self._apart & (self._scores > 0))
         if self.masked or apart.any():
             self._apart, self.masked = apart, self._to_mask(apart.max(axis=0))
+        self._n_hits, self._have_flashed = self._n_hits + 1, self._have_flashed | lit[0]
+        highest = self._scores[:, self._have_flashed][:, :, self._have_flashed].max()
+        self.in_step = self._n_hits >= _LEAST_HITS and highest < -_PROVEN / 2 and not self.masked
 
     def _to_mask(self, apart: Array) -> frozenset[int]:
         """Of a pair that is apart, that port goes which the other ports' scores speak against most."""

@@ -24,11 +24,13 @@ from beamloop.adapters.sls.stale_packets import StalePackets
 from beamloop.adapters.sls.subscriber import Subscriber
 from beamloop.errors import InputError
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
+from beamloop.science.reduction.photons import Array
 
 log = logging.getLogger(__name__)
 
 _REDIAL_S = 0.05
 _WAKE_BYTES = 1 << 20
+_SAMPLED_A_SECOND = 200  # Frames in a row.
 _NOWHERE = memoryview(bytearray())
 
 
@@ -97,7 +99,7 @@ class PortReader:
             else:
                 part.packet_number = max(part.packet_number - self._stale.mask(pixels), 1)
                 if not (n_lost := n_packets - part.packet_number):
-                    flash = self._flashes.has_one(pixels, part.det_spec3)
+                    flash = self._flash_in(pixels, part)
                 # The stream does not say which packets were lost. So a part counts only if padding shows each of them.
                 elif (pixels.reshape(n_packets, -1).min(axis=1) == MISSING).sum() != n_lost:
                     slot = MASKED
@@ -105,6 +107,14 @@ class PortReader:
         if slot >= 0:
             self._ring.lent[part.place, slot] = True
         self._tell(report)
+
+    def _flash_in(self, pixels: Array, part: Part) -> int:
+        """To look costs half as much as to receive. So once the ports are known to be in step, a sample will do."""
+        in_sample = min(part.frame_index, part.frame_number % self._ring.layout.rate_hz) < _SAMPLED_A_SECOND
+        if in_sample or not self._ring.in_step[0]:
+            return self._flashes.has_one(pixels, part.det_spec3)
+        self._flashes.leave_out(part.det_spec3)
+        return -1
 
     def _slot_for(self, part: Part) -> int:
         if part.place != self._place and self._ring.claim(part.place):

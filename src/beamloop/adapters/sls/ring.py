@@ -43,6 +43,7 @@ class Layout(msgspec.Struct, frozen=True):
     usual_slots: int
     columns: int = PACKET_COLUMNS
     stride: int = 1  # So many machines take the frames in turn.
+    rate_hz: int = 1  # The whole detector's.
 
     @property
     def frame_shape(self) -> tuple[int, int]:
@@ -58,6 +59,7 @@ class Ring:
             [
                 ("clear_at", "f8", (n_ports,)),
                 ("skipped", "i8", (SKIP_TABLE,)),
+                ("in_step", "?", (1,)),
                 ("troubles", f"S{_TROUBLE_BYTES}", (n_ports,)),
                 ("lent", "?", (n_ports, n_slots)),
             ]
@@ -71,6 +73,7 @@ class Ring:
         shared = np.frombuffer(memory, fields, 1)
         self.clear_at: Array = shared["clear_at"][0]  # By port: see `Subscriber.clear_at`.
         self.skipped: Array = shared["skipped"][0]  # Frame numbers that the ports are not to take.
+        self.in_step: Array = shared["in_step"][0]  # One flag: see `Lockstep.in_step`.
         self.troubles: Array = shared["troubles"][0]  # By port: what its latest report of a trouble means.
         self.lent: Array = shared["lent"][0]  # By place and slot.
         self.cells: Array = np.frombuffer(memory, np.uint16, offset=offset).reshape(

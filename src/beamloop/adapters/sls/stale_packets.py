@@ -12,7 +12,7 @@ from beamloop.science.reduction.photons import Array
 
 # slsReceiver's default `rx_fifodepth` is at most 2,500 parts. On average, those put 1.2 packets into each bucket.
 _BUCKET_BITS, _BUCKET_SIZE = 18, 8
-_WORDS_COMPARED = 512
+_CHIPS, _WORDS_A_CHIP = 4, 32  # One cache line of each chip that a packet crosses is compared.
 _LEAST_VALUES = 8  # Among the words compared. Fewer show pixels without noise, as in a dead chip.
 
 
@@ -21,7 +21,9 @@ class StalePackets:
 
     def __init__(self) -> None:
         self._buckets = np.zeros((1 << _BUCKET_BITS, _BUCKET_SIZE), np.uint64)  # Of digests, newest first.
-        self._weights = np.random.default_rng(0).integers(1 << 64, size=_WORDS_COMPARED // 2, dtype=np.uint64)
+        self._weights = np.random.default_rng(0).integers(
+            1 << 64, size=(_CHIPS, _WORDS_A_CHIP // 2), dtype=np.uint64
+        )
         self.mask(
             np.zeros((ROWS_A_PACKET, PACKET_COLUMNS), np.uint16)
         )  # The first part must not wait for the kernel.
@@ -36,7 +38,8 @@ class StalePackets:
         stale = [
             at
             for at in np.flatnonzero(repeats).tolist()
-            if len(set(packets[at, :_WORDS_COMPARED].tolist())) >= _LEAST_VALUES
+            if len(np.unique(packets[at, :PACKET_COLUMNS].reshape(_CHIPS, -1)[:, :_WORDS_A_CHIP]))
+            >= _LEAST_VALUES
         ]
         packets[stale] = MISSING
         return len(stale)
@@ -48,8 +51,11 @@ def _find_repeats(pairs: Array, weights: Array, buckets: Array, repeats: Array) 
     digests, shift = np.zeros(len(pairs), np.uint64), np.uint64(64 - _BUCKET_BITS)
     for packet in range(len(pairs)):
         digest = np.uint64(0)
-        for at in range(len(weights)):
-            digest += weights[at] * np.uint64(pairs[packet, at])
+        for chip in range(_CHIPS):
+            for at in range(_WORDS_A_CHIP // 2):
+                digest += weights[chip, at] * np.uint64(
+                    pairs[packet, chip * PACKET_COLUMNS // 2 // _CHIPS + at]
+                )
         digests[packet] = (digest | np.uint64(1)) * np.uint64(pairs[packet, 0] & MISSING != MISSING)
     for packet, digest in enumerate(digests):
         for at in range(_BUCKET_SIZE):
