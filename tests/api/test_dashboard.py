@@ -78,7 +78,7 @@ def test_stop_reaches_the_newest_epoch_while_results_stand_still(beamline, page)
     beamline.publishing = False
     beamline.shown["epoch"] = 1
     page.click("#stop")
-    expect(page.locator("#reply")).to_contain_text("Accepted")
+    expect(page.locator("#reply")).to_contain_text("The motors have stopped")
     assert [request.command.epoch for request in beamline.received] == [0, 1]
 
 

@@ -267,8 +267,11 @@ def test_going_back_fills_in_motors_and_manual_knobs_in_turn(hutch, opened, ben)
     expect(opened.locator("#reply")).to_contain_text("It also had nozzle_um 50")
     opened.click("#move")
     expect(opened.locator("#reply")).to_contain_text("settled")
+    expect(opened.locator("#knobs label:has([name=jet_um]) b")).to_have_text("0")
+    shows(opened, hutch, ben.last_command.epoch)
     opened.click("#use-best")
-    assert [opened.input_value(f"[name={knob}]") for knob in ("jet_um", "nozzle_um")] == ["", "50"]
+    expect(opened.locator("[name=nozzle_um]")).to_have_value("50")
+    expect(opened.locator("[name=jet_um]")).to_have_value("")
 
 
 def test_a_move_that_is_still_on_its_way_is_not_made_after_a_colleagues_stop(hutch, opened, ben):

@@ -10,6 +10,7 @@ from playwright.sync_api import expect
 from beamloop.model.results import Interval, JetStep
 from tests.api.shift import ShiftBeamline
 from tests.api.support import make_result, make_verdict
+from tests.api.test_dashboard_commands import until
 
 pytestmark = pytest.mark.system
 
@@ -56,7 +57,7 @@ def test_the_timeline_names_the_briefest_stay_and_zooms_over_the_whole_shift(ope
     expect(opened.locator("#timeline .xtick text").first).to_have_text(re.compile(r"\d\d:\d\d"))
     opened.click("text=Whole shift")
     expect(opened.locator("#timeline .xtitle")).to_contain_text("702 changes")
-    assert span_s(opened) > 12 * 3600
+    until(opened, lambda: span_s(opened) > 12 * 3600)
 
     box = opened.locator("#timeline .nsewdrag").bounding_box()
     opened.mouse.move(box["x"] + 0.1 * box["width"], box["y"] + box["height"] / 2)
@@ -66,7 +67,7 @@ def test_the_timeline_names_the_briefest_stay_and_zooms_over_the_whole_shift(ope
     expect(labels.filter(has_text="jet_um 78: better")).to_have_count(1)
     wide_s = span_s(opened)
     opened.press("#zoom-in", "Enter")
-    assert span_s(opened) == pytest.approx(wide_s / 2)
+    until(opened, lambda: span_s(opened) == pytest.approx(wide_s / 2))
     opened.wait_for_function("() => document.querySelectorAll('#timeline .point').length > 700")
 
 

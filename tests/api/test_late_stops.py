@@ -11,7 +11,7 @@ import beamloop
 from beamloop.errors import Refused
 from tests.api.support import wait_until
 from tests.api.test_client_steering import run  # noqa: F401 (a fixture)
-from tests.api.test_dashboard_commands import press_move
+from tests.api.test_dashboard_commands import press_move, until
 
 pytestmark = pytest.mark.system
 
@@ -53,6 +53,38 @@ def test_the_page_says_that_a_stop_which_was_held_up_came_too_late(hutch, page, 
     expect(page.locator("#reply")).to_contain_text("Stop came too late", timeout=20_000)
     assert page.locator("#reply .better").all_inner_texts() in ([], ["✓ The move has settled."])
     assert hutch.instrument.orders == [{"jet_um": 100}]
+
+
+RECORD_REPLIES = """() => {
+  window.replies = [];
+  const reply = document.querySelector("#reply");
+  new MutationObserver(() => replies.push(reply.textContent)).observe(reply, { childList: true, subtree: true });
+}"""
+# The page asks about a move every 300 ms. This holds the first such question back, as a busy machine may.
+HOLD_THE_NEXT_QUESTION = """() => {
+  const plain = setTimeout;
+  window.setTimeout = (then, ms) =>
+    ms === 300 && !window.release && reply.textContent.includes("Moving…") ? (window.release = then) : plain(then, ms);
+}"""
+
+
+@pytest.mark.parametrize(("move_s", "outcome"), [(0.1, "Stop came too late"), (600, "motors have stopped")])
+def test_no_line_says_moving_once_a_stop_has_found_the_motors_at_rest(hutch, page, move_s, outcome):
+    page.goto(hutch.urls[0])
+    expect(page.locator("#title")).to_have_text("First setting")
+    page.evaluate(RECORD_REPLIES)
+    page.evaluate(HOLD_THE_NEXT_QUESTION)
+    hutch.instrument.move_s = move_s
+    press_move(page, jet_um="100")
+    until(page, lambda: page.evaluate("'release' in window") and hutch.instrument.orders)
+    if move_s < 1:
+        hutch.settled(after=0)
+    page.click("#stop")
+    expect(page.locator("#reply")).to_contain_text(outcome)
+    page.evaluate("release()")
+    expect(page.locator("#reply [data-open]")).to_have_count(0)
+    at_rest = [text for text in page.evaluate("replies") if outcome in text]
+    assert [text for text in at_rest if "Moving…" in text or "Stopping…" in text] == []
 
 
 def test_the_terminal_says_that_the_motor_reached_its_target_all_the_same(hutch, moving, run):

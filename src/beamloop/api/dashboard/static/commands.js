@@ -18,6 +18,7 @@ const TOO_LATE = "! Stop came too late: the move has been made in full.";
 
 const undecided = new Map(); // By id: what withdraws the command, and gives its reply.
 const untold = new Map(JSON.parse(sessionStorage.untold ?? "[]")); // By id: the command, and when it was sent.
+const followers = new Map(); // By id: what shows news of an accepted command that has not ended.
 const knownTrials = new Set();
 let ownIds = [];
 let decisions = 0; // As last heard.
@@ -123,8 +124,8 @@ function movesUnderWay() {
 // A stop that finds nothing moving may have halted the motors while it waited, or have come after the end of the move.
 // Only the decisions on the moves can tell which.
 async function outcomeOfStopAtRest(moves) {
-  const found = await Promise.all(moves.map((id) => get(`commands/${encodeURIComponent(id)}`).catch(() => null)));
-  const ended = found.filter((decision) => decision?.targets);
+  const found = await Promise.all(moves.map(lookUp));
+  const ended = found.filter((decision) => decision.targets);
   if (ended.some(({ state }) => state === "settled")) return ["mixed", TOO_LATE];
   if (ended.some(({ failure_code }) => failure_code === "stopped")) return ["better", "✓ The motors have stopped."];
   return ["mixed", "! Nothing is moving now, but Stop may have halted nothing. Check where the knobs are."];
@@ -229,17 +230,40 @@ async function tell(command, reply, line) {
   forget(command);
 }
 
-async function follow({ id, epoch, stop }, line) {
-  let decision = { state: "accepted" };
-  // A motor that has ignored a stop may run on for long.
-  const failed = () => decision.state === "failed" || (stop && decision.failure);
-  while (decision.state !== "settled" && !failed()) {
-    const course = !decision.state ? "Whether it has ended cannot be found out just now." : stop || decision.failure_code === "stopped" ? "Stopping…" : "Moving…";
-    line(decision.state ? "better" : "mixed", `✓ Accepted. ${course}`, { open: true });
-    await pause(0.3);
-    decision = await get(`commands/${id}`).catch(() => ({}));
-  }
-  if (failed()) {
+// Whoever asks about a command also brings that command's line up to date, so that no two lines contradict each other.
+async function lookUp(id) {
+  const decision = await get(`commands/${encodeURIComponent(id)}`).catch(() => ({}));
+  followers.get(id)?.(decision);
+  return decision;
+}
+
+// Tells on `line` how an accepted command is going, and returns the decision that ends it.
+function courseOf({ id, stop }, line) {
+  const ended = new Promise((resolve) => {
+    followers.set(id, (decision) => {
+      // A motor that has ignored a stop may run on for long.
+      if (["settled", "failed"].includes(decision.state) || (stop && decision.failure)) {
+        followers.delete(id);
+        line("undecided", "Waiting for the results to show where the knobs are…", { open: true });
+        resolve(decision);
+      } else {
+        const course = !decision.state ? "Whether it has ended cannot be found out just now." : stop || decision.failure_code === "stopped" ? "Stopping…" : "Moving…";
+        line(decision.state ? "better" : "mixed", `✓ Accepted. ${course}`, { open: true });
+      }
+    });
+  });
+  followers.get(id)({ state: "accepted" });
+  (async () => {
+    for (await pause(0.3); followers.has(id); await pause(0.3)) await lookUp(id);
+  })();
+  return ended;
+}
+
+async function follow(command, line) {
+  const { epoch, stop } = command;
+  const decision = await courseOf(command, line);
+  if (stop) await Promise.all([...followers.keys()].map(lookUp));
+  if (decision.state === "failed" || (stop && decision.failure)) {
     const stopped = decision.failure_code === "stopped";
     return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another." : `move was accepted. ${decision.failure}`}` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
   }
