@@ -70,8 +70,8 @@ def test_wrong_fields_under_a_right_checksum_raise_nothing_unexpected(place, pat
 
 
 def test_another_version_is_not_taken_for_damage():
-    fields = MAGIC + b"\x02" + ENCODED[0][5 : HEADER_BYTES - 8]
-    with pytest.raises(OtherVersion, match="version 2"):
+    fields = MAGIC + b"\x03" + ENCODED[0][5 : HEADER_BYTES - 8]
+    with pytest.raises(OtherVersion, match="version 3"):
         surviving(fields + xxhash.xxh3_64_digest(fields))
 
 

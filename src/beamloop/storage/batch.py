@@ -1,7 +1,7 @@
 """One batch as bytes. It has the same form on a disk and between nodes, so its checksums hold from end to
 end.
 
-A batch is a header, its table (rows, then details) and its pixels. Each has its own checksum, so the table
+A batch is a header, its table (rows, details and any values) and its pixels. Each has its own checksum, so the table
 can be read, kept and trusted without the pixels. docs/reference/storage.md gives the layout.
 """
 
@@ -15,11 +15,13 @@ import xxhash
 
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
+from beamloop.model.values import join_values
 from beamloop.net.wire import Buffer, as_bytes, checksum_of, checksums_of
 
 T = TypeVar("T")
 
 VERSION = 1
+WITH_VALUES = 2  # The version of a batch whose table ends with values, and then their length in 4 bytes.
 MAGIC = b"BLOG"
 MAX_BATCH_BYTES = 200 << 20
 
@@ -41,11 +43,12 @@ class Header(NamedTuple):
     sequence: int
     run: int
     row_bytes: int
-    detail_bytes: int
+    detail_bytes: int  # With any values.
     pixel_bytes: int  # In this copy.
     signature: int  # Of the edge node that saved it. 0 before release 0.4.
     table_checksum: int
     pixel_checksum: int
+    version: int = VERSION
 
     @property
     def id(self) -> BatchId:
@@ -70,7 +73,7 @@ class Header(NamedTuple):
         return self.table_end + self.pixel_bytes
 
     def pack(self) -> bytes:
-        fields = _FIELDS.pack(MAGIC, VERSION, *self)
+        fields = _FIELDS.pack(MAGIC, self.version, *self[:-1])
         return fields + xxhash.xxh3_64_digest(fields)
 
     @classmethod
@@ -79,12 +82,12 @@ class Header(NamedTuple):
         if xxhash.xxh3_64_digest(fields) != data[_FIELDS.size : HEADER_BYTES] or not fields.startswith(MAGIC):
             raise Corrupt("A batch's header is cut short or fails its checksum.")
         _, version, kind, *rest = _FIELDS.unpack(fields)
-        if version != VERSION or kind not in ROW_TYPE:
+        if version not in (VERSION, WITH_VALUES) or kind not in ROW_TYPE:
             raise OtherVersion(
-                f"A batch has format version {version} and kind {kind}, and this release reads version {VERSION}. "
-                "Use the release that wrote it, or a later one."
+                f"A batch has format version {version} and kind {kind}, and this release reads versions up to "
+                f"{WITH_VALUES}. Use the release that wrote it, or a later one."
             )
-        return cls(Kind(kind), *rest)
+        return cls._make((Kind(kind), *rest, version))
 
 
 class OtherVersion(Corrupt):
@@ -148,16 +151,30 @@ class Batch(NamedTuple):
     def parts(self) -> list[Buffer]:
         return list(self.stored)
 
+    def split_table(self) -> tuple[memoryview, memoryview, bytes]:
+        """Its rows, its details and its values."""
+        table, start = memoryview(self.table), self.header.row_bytes
+        if self.header.version == VERSION:
+            return table[:start], table[start:], b""
+        end = _start_of_values(table, start, len(table))
+        return table[:start], table[start:end], bytes(table[end:-4])
+
     def records(self) -> Records:
         """Read-only views. `bulk` is empty unless this copy is whole."""
-        header, table = self.header, memoryview(self.table)
+        header, (rows, details, values) = self.header, self.split_table()
         row_type, detail_type = ROW_TYPE[header.kind], DETAIL_TYPE[header.kind]
-        if header.row_bytes % row_type.itemsize or header.detail_bytes % detail_type.itemsize:
+        if len(rows) % row_type.itemsize or len(details) % detail_type.itemsize:
             raise Corrupt(f"Batch {header.id} does not hold whole rows.")
-        rows = np.frombuffer(table[: header.row_bytes], row_type)
-        details = np.frombuffer(table[header.row_bytes :], detail_type)
+        tables = np.frombuffer(rows, row_type), np.frombuffer(details, detail_type)
         bulk = self.pixels[0] if len(self.pixels) == 1 else b"".join(self.pixels)
-        return Records(header.kind, header.run, rows, details, bulk)
+        return Records(header.kind, header.run, *tables, bulk, values)
+
+
+def _start_of_values(data: memoryview, details_start: int, table_end: int) -> int:
+    start = table_end - 4 - int.from_bytes(data[table_end - 4 : table_end], "little")
+    if start < details_start:
+        raise Corrupt("A batch's values are longer than its table.")
+    return start
 
 
 def new_batches(
@@ -171,11 +188,15 @@ def new_batches(
     ):
         rows = [as_bytes(np.ascontiguousarray(piece.rows)) for piece in pieces]
         details = [as_bytes(np.ascontiguousarray(piece.details)) for piece in pieces]
+        version = VERSION
+        if with_values := [piece.values for piece in pieces if piece.values]:
+            values, version = join_values(with_values), WITH_VALUES
+            details.append(as_bytes(values + len(values).to_bytes(4, "little")))
         table = b"".join(rows + details)
         sizes = [sum(map(len, parts)) for parts in (rows, details, pixels)]
         kind, run = pieces[0].kind, pieces[0].run
         header = Header(
-            kind, True, *name, run, sizes[0], sizes[1], sizes[2], 0, checksum_of([table]), checksum
+            kind, True, *name, run, sizes[0], sizes[1], sizes[2], 0, checksum_of([table]), checksum, version
         )
         if sign:
             header = header._replace(signature=sign(header, table))
@@ -221,7 +242,9 @@ class Lot(NamedTuple):
         return cls(records, [batch], [len(records.rows)])
 
 
-def parse_lots(data: Buffer, wanted: Callable[[BatchId], bool] | None = None) -> list[Lot]:
+def parse_lots(
+    data: Buffer, wanted: Callable[[BatchId], bool] | None = None, *, with_values: bool = False
+) -> list[Lot]:
     """As `parse_all`, without pixels. With no arrays for each batch, it is several times as fast.
 
     `wanted` sees each id, and may leave that batch out.
@@ -229,6 +252,7 @@ def parse_lots(data: Buffer, wanted: Callable[[BatchId], bool] | None = None) ->
     view, end, digest = as_bytes(data), 0, xxhash.xxh3_64_intdigest
     size = len(view)
     found = defaultdict[tuple[Kind, int, int], list[tuple[BatchId, int, memoryview, memoryview]]](list)
+    values = defaultdict[tuple[Kind, int], list[memoryview]](list)
     while (at := end) < size:
         if (start := at + HEADER_BYTES) > size:
             raise Corrupt("A batch's header is cut short.")
@@ -236,7 +260,7 @@ def parse_lots(data: Buffer, wanted: Callable[[BatchId], bool] | None = None) ->
             _READ_FIELDS.unpack_from(view, at)
         )
         intact = xxhash.xxh3_64_digest(view[at : start - 8]) == sealed and magic == MAGIC
-        if not intact or version != VERSION or number not in _LAYOUTS:
+        if not intact or not VERSION <= version <= WITH_VALUES or number not in _LAYOUTS:
             Header.unpack(view[at:start])  # It raises the error that fits.
         batch, middle = BatchId(stream, sequence), start + n_row
         if (end := (table_end := middle + n_detail) + n_pixel) > size:
@@ -245,10 +269,15 @@ def parse_lots(data: Buffer, wanted: Callable[[BatchId], bool] | None = None) ->
             kind, row_bytes, detail_bytes, alone = _LAYOUTS[number]
             if digest(view[start:table_end]) != checksum:
                 raise Corrupt(f"Batch {batch} fails its checksum.")
-            if n_row % row_bytes or n_detail % detail_bytes:
+            details_end = table_end
+            if version == WITH_VALUES:
+                details_end = _start_of_values(view, middle, table_end)
+                if with_values:
+                    values[kind, run].append(view[details_end : table_end - 4])
+            if n_row % row_bytes or (details_end - middle) % detail_bytes:
                 raise Corrupt(f"Batch {batch} does not hold whole rows.")
             found[kind, run, at * alone].append(
-                (batch, n_row // row_bytes, view[start:middle], view[middle:table_end])
+                (batch, n_row // row_bytes, view[start:middle], view[middle:details_end])
             )
     lots = []
     for (kind, run, _), parts in found.items():
@@ -257,12 +286,17 @@ def parse_lots(data: Buffer, wanted: Callable[[BatchId], bool] | None = None) ->
             np.frombuffer(b"".join(rows), ROW_TYPE[kind]),
             np.frombuffer(b"".join(details), DETAIL_TYPE[kind]),
         )
-        lots.append(Lot(Records(kind, run, *tables), list(batches), list(n_rows)))
+        lots.append(
+            Lot(Records(kind, run, *tables, b"", b"".join(values[kind, run])), list(batches), list(n_rows))
+        )
     return lots
 
 
 def select_rows(records: Records, chosen: Sequence[int]) -> Records:
-    """The rows at these places, in this order, with their details and whatever pixels `records` has for them."""
+    """The rows at these places, in this order, with their details and whatever pixels `records` has for them.
+
+    The values are left out.
+    """
     rows = records.rows
     if records.kind not in _DETAIL_COUNT or not all(0 <= row < len(rows) for row in chosen):
         raise InputError(f"Those rows cannot be chosen from a {records.kind.name} batch of {len(rows)} rows.")

@@ -152,7 +152,7 @@ class RangeReader:
             packet = await self._callers[name].exchange(request, timeout_s=CALL_TIMEOUT_S)
             if rest_s := expect(packet, Fetched).rest_s:
                 await asyncio.sleep(rest_s)
-            return parse_lots(packet.payload)
+            return parse_lots(packet.payload, with_values=True)
         except BeamloopError:
             self.silent.add(name)
             return []

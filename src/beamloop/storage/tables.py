@@ -43,11 +43,9 @@ class Tables(NamedTuple):
 
 
 def pack_tables(batches: Sequence[Batch]) -> tuple[JoinedTables, list[Buffer]]:
-    frames = [
-        (batch.header, memoryview(batch.table)) for batch in batches if batch.header.kind in FRAME_KINDS
-    ]
-    rows = b"".join(table[: header.row_bytes] for header, table in frames)
-    peaks = b"".join(table[header.row_bytes :] for header, table in frames)
+    frames = [(batch.header, batch.split_table()) for batch in batches if batch.header.kind in FRAME_KINDS]
+    rows = b"".join(table[0] for _, table in frames)
+    peaks = b"".join(table[1] for _, table in frames)
     n_rows = [header.row_bytes // ROW.itemsize for header, _ in frames]
     return JoinedTables([header.id for header, _ in frames], n_rows), [rows, peaks]
 

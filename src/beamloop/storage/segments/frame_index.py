@@ -18,9 +18,10 @@ import numpy as np
 import xxhash
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import ROW_TYPE, BatchId, Kind
+from beamloop.model.records import ROW_TYPE, BatchId, Kind, Table
+from beamloop.model.values import index_run, sheets_in
 from beamloop.net.host import Disk
-from beamloop.storage.batch import Batch
+from beamloop.storage.batch import WITH_VALUES, Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.protocol import AskRange, InRange
@@ -139,7 +140,8 @@ class FrameIndex:
         )
 
     def _note(self, batches: Sequence[Batch]) -> None:
-        for header, table, *_ in batches:
+        for stored in batches:
+            header, table, *_ = stored
             if (batch := header.id) in self._known:
                 continue
             self._known.add(batch)
@@ -147,10 +149,16 @@ class FrameIndex:
             if header.kind != Kind.CONTROL_LOG and header.row_bytes:
                 row_type = ROW_TYPE[header.kind]
                 frames = np.frombuffer(table, row_type, header.row_bytes // row_type.itemsize)["frame"]
-                number, place = divmod(batch.sequence, BLOCK_BATCHES)
-                block = self._blocks[batch.stream, number, header.run]
-                block.buckets.update((frames >> _BUCKET_BITS).tolist())
-                block.batches.append((place, int(frames.min()), int(frames.max())))
+                self._note_frames(batch, header.run, frames)
+            elif header.version == WITH_VALUES:  # They were given apart from their frames.
+                for heading, lines in sheets_in(stored.split_table()[2]):
+                    self._note_frames(batch, index_run(heading.key, heading.run), lines[heading.key])
+
+    def _note_frames(self, batch: BatchId, run: int, frames: Table) -> None:
+        number, place = divmod(batch.sequence, BLOCK_BATCHES)
+        block = self._blocks[batch.stream, number, run]
+        block.buckets.update((frames >> _BUCKET_BITS).tolist())
+        block.batches.append((place, int(frames.min()), int(frames.max())))
 
     async def _scan(self) -> bool:
         """Reads some batches of an earlier release, or of the seconds before a restart. False if there are none."""

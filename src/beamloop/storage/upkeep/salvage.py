@@ -8,6 +8,7 @@ Until then what is left lies in a file of its own, since the segment is written 
 import asyncio
 import logging
 from contextlib import suppress
+from dataclasses import replace
 from typing import NoReturn
 
 import numpy as np
@@ -76,12 +77,13 @@ class Salvage:
         sound, spoilt = np.flatnonzero(remains.sound).tolist(), np.flatnonzero(~remains.sound).tolist()
         if not sound:
             return remains
-        await self._writer.save([select_rows(remains.records, sound)])
+        values = remains.records.values  # Those of the spoilt frames too.
+        await self._writer.save([replace(select_rows(remains.records, sound), values=values)])
         return Remains(select_rows(remains.records, spoilt), remains.sound[spoilt])
 
     async def _save_rows(self, records: Records) -> None:
         if len(records.rows):
-            await self._writer.save([Records(Kind.ROWS, records.run, records.rows, records.details)])
+            await self._writer.save([replace(records, kind=Kind.ROWS, bulk=b"")])
             log.error(
                 "frames %s of run %d have lost their pixels", records.rows["frame"].tolist(), records.run
             )
