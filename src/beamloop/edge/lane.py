@@ -50,6 +50,7 @@ from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.settings import setup_transfer
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
+from beamloop.model.values import Values, pack_values
 from beamloop.net.calls import expect, keep_trying, receive_within
 from beamloop.net.host import Connection, Host
 from beamloop.science.geometry.layout import possible_energies
@@ -174,6 +175,7 @@ class Lane:
         pixels: Loan | Pixels | Callable[[], Pixels],
         *,
         tags: npt.ArrayLike | None = None,
+        values: Values | None = None,
         jungfrau_settings: tuple[int, ...] = (),
         taken_after: float | None = None,
     ) -> None:
@@ -182,6 +184,7 @@ class Lane:
         `info` is a `FRAME_INFO` row for each frame. It is copied. Pixels that are not a `Loan` are hashed twice, and
         may not change until the block is settled. A function is called on another thread whenever they are needed.
         `tags` has, for each frame, the place of its tag among the cluster file's `names`.
+        `values` has, by name, a number for each frame or one for all. They are copied, and saved with the rows.
         `jungfrau_settings` has the modules' `detSpec3`. The frames are lost unless their calibration fits them all.
         `taken_after` is for a source that counts frames only as they arrive: the earliest that these can have been
         captured, by the host's `now`. They are stored as hits if any settings since then make them hits.
@@ -192,6 +195,8 @@ class Lane:
             loan.begin()
         try:
             block = self._new_block(run, info, pixels, loan, tags)
+            if values:
+                block.values = pack_values(info["frame"], values)
         except Exception:
             if loan:
                 loan.end()
@@ -447,6 +452,7 @@ class Lane:
                     overloaded=overloaded,
                     lane=self._number,
                     tags=block.tags,
+                    values=block.values,
                     departure=departure,
                 )
                 connection.send(message, *packed.payload)

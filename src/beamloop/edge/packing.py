@@ -33,6 +33,7 @@ from beamloop.model.records import (
     reduction_version,
     set_sent_tags,
 )
+from beamloop.model.values import sheets_in
 from beamloop.net.wire import Buffer, as_bytes, checksum_of
 from beamloop.science.lost_packets import INCOMPLETE
 
@@ -117,12 +118,14 @@ def rows_alone(record: Packed) -> Packed:
     return Packed(record.message, record.payload[:1])
 
 
-def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes) -> Packed:
+def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes, values: bytes = b"") -> Packed:
     """One block with `rows_only`, from what `rows_alone` gave for blocks of one run and reducer."""
     tables = [(as_bytes(it.payload[0]), it.message.count * ROW.itemsize) for it in parts]
     joined = b"".join([table[:end] for table, end in tables] + [table[end:] for table, end in tables])
     count = sum(it.message.count for it in parts)
-    block = replace(parts[0].message, ticket=ticket, count=count, lane=lane, tags=tags, rows_only=True)
+    block = replace(
+        parts[0].message, ticket=ticket, count=count, lane=lane, tags=tags, values=values, rows_only=True
+    )
     return Packed(block, [memoryview(joined)])
 
 
@@ -167,6 +170,12 @@ def unpack_tags(block: FrameBlock | RecordBlock, rows: Table) -> None:
         raise InputError(f"{len(rows)} frames came with {len(block.tags)} tags.")
     if block.tags:
         set_sent_tags(rows, np.frombuffer(block.tags, np.uint8))
+
+
+def with_values(block: FrameBlock | RecordBlock, records: Records) -> Records:
+    """The finished records, with the block's values."""
+    sheets_in(block.values)  # Whatever is stored must be readable.
+    return Records(records.kind, records.run, records.rows, records.details, records.bulk, block.values)
 
 
 def _check_numbers(rows: Table) -> None:

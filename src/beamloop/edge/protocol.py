@@ -73,6 +73,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     may_keep: bool = False  # A node that reaches no other may sync its record alone, and answer `kept`.
     hits_wait: bool = False  # The lane's hits are in danger, so near misses are counted but not kept.
     departure: Departure | None = None
+    values: bytes = b""  # The frames' own: see `model.values`.
 
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
@@ -107,6 +108,7 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     )
     under_way: bool = False  # The node that hands it back has begun to save it, and will answer for it.
     departure: Departure | None = None
+    values: bytes = b""
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):

@@ -62,6 +62,7 @@ class Block:
     fingerprint: bytes = b""  # Of the pixels when they were offered.
     loan: Loan | None = None  # If the pixels are lent. They then need no fingerprint.
     tags: bytes = b""  # None, or one for each frame.
+    values: bytes = b""  # The frames' own: see `model.values`.
     queued_at: float = 0.0  # Since when it has waited in its present queue.
     was_reduced: bool = False
     was_sent: bool = False

@@ -19,6 +19,7 @@ from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, SYNCS_AN_ANSWER, BlockAns
 from beamloop.edge.sending.block import OVERHEAD_BYTES, Block
 from beamloop.edge.sending.outbox import Outbox
 from beamloop.errors import Refused
+from beamloop.model.values import join_values
 from beamloop.net.calls import expect, keep_trying
 from beamloop.net.host import Connection, Host
 
@@ -49,7 +50,7 @@ class RowsAhead:
     def add(self, block: Block, record: Packed) -> None:
         now, content = self._host.now(), rows_alone(record)
         rows = Block(block.ticket, block.run, block.info, content, content.size_bytes, block.offered_at)
-        rows.tags, rows.queued_at = block.tags, now
+        rows.tags, rows.values, rows.queued_at = block.tags, block.values, now
         self._held[rows.ticket] = rows
         self._held_bytes += rows.size_bytes + OVERHEAD_BYTES
         while (oldest := next(iter(self._held.values()))) is not rows and (
@@ -118,7 +119,11 @@ class RowsAhead:
         began, unanswered = self._host.now(), {}
         for group in _groups(lot):
             contents: list[Any] = [rows.content for rows in group]
-            packed = join_rows(next(self._tickets), contents, self._lane, b"".join(it.tags for it in group))
+            tags, values = (
+                b"".join(it.tags for it in group),
+                join_values(it.values for it in group if it.values),
+            )
+            packed = join_rows(next(self._tickets), contents, self._lane, tags, values)
             unanswered[packed.message.ticket] = group
             connection.send(packed.message, *packed.payload)
         async with asyncio.timeout(self._patience_s) as patience:
