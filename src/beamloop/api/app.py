@@ -18,13 +18,14 @@ from beamloop.api.quality import add_quality_routes
 from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, as_json, problem
 from beamloop.api.services import Services
+from beamloop.api.shots import ShotRoutes
 from beamloop.api.trials.trials import Trials, add_trial_routes
 from beamloop.api.user_metrics import add_user_metric_routes
 from beamloop.control.reasons import Rejected
 from beamloop.errors import BeamloopError, InputError, WrongRequest
 
 
-def make_app(services: Services, trials: Trials, live: LiveViewer) -> FastAPI:
+def make_app(services: Services, trials: Trials, live: LiveViewer, shots: ShotRoutes) -> FastAPI:
     # FastAPI's own documentation pages are off, because they load their scripts from the internet.
     app = FastAPI(title="beamloop", version=version("beamloop"), docs_url=None, redoc_url=None)
     routes = Routes(app)
@@ -38,6 +39,7 @@ def make_app(services: Services, trials: Trials, live: LiveViewer) -> FastAPI:
     add_completeness_routes(routes, services)
     add_quality_routes(routes, services)
     add_user_metric_routes(routes, services)
+    shots.add_to(routes)
     add_metrics(app, services)
     add_dashboard(app)
 

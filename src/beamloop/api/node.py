@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+from contextlib import closing
 
 from beamloop.api.app import make_app
 from beamloop.api.guard import Guard, Tokens
 from beamloop.api.live.viewer import LiveViewer
 from beamloop.api.server import serve
 from beamloop.api.services import Services
+from beamloop.api.shots import ShotRoutes
 from beamloop.api.trials.trials import Trials
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
@@ -29,10 +31,10 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     live = LiveViewer(services)
     router = Router()
     answer_health(router, services.health)
-    with listening_socket(node.address) as listener:
+    with listening_socket(node.address) as listener, closing(ShotRoutes(services)) as shots:
         loopback = is_loopback(listener)
         tls = None if loopback else _required_credentials(cluster, node)
-        guard = Guard(make_app(services, trials, live), tokens := _tokens(cluster, loopback), loopback)
+        guard = Guard(make_app(services, trials, live, shots), tokens := _tokens(cluster, loopback), loopback)
         if loopback and not tokens and not kernel_tells_users():
             log.warning(
                 "This kernel does not say who holds a connection, so every user of the machine can steer."

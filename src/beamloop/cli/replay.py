@@ -42,6 +42,12 @@ def replay(
     ignore_field: Annotated[
         list[str] | None, typer.Option(help="Do without the files' field of this name, such as flatfield.")
     ] = None,
+    value: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NAME=/PATH", help="Take each shot's value, or its `monitor`, from this dataset."
+        ),
+    ] = None,
 ) -> None:
     """Send recorded frames through a whole cluster on this machine, and show what became of them."""
     from msgspec.structs import replace
@@ -67,6 +73,7 @@ def replay(
         skip_absent,
         adu_per_photon,
         ignore_field or (),
+        value or (),
     )
 
     async def play() -> "Result":
@@ -86,8 +93,8 @@ def replay(
             result = run_to_end("replay", play)
         reports = list(frame_reports(read_cluster(cluster_file), opened))
     if as_json:
-        for value in (*reports, result):
-            print_json(value)
+        for document in (*reports, result):
+            print_json(document)
     else:
         _show(reports, result)
 

@@ -130,6 +130,8 @@ class InstrumentConfig(Section, frozen=True):
     # address, so there is no default. Set it if a second machine can reach the detector: journal/dectris-gateway.md.
     standby_counters: tuple[str, ...] = ()
     counter_ioc: str | None = None  # The address of the IOC that has `counter_pv`: see `split_ioc`.
+    # What brings the sample. A chip has empty parts, so a fall in hits or in the solvent ring raises no alarm.
+    delivery: Literal["jet", "chip"] = "jet"
 
     @property
     def counters(self) -> tuple[str, ...]:

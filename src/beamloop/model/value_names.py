@@ -1,11 +1,14 @@
 """What a shot's values may be called. The cluster file is read without numpy, so this stands apart from `values`."""
 
 import re
-from typing import Final, Literal
+from typing import Annotated, Final, Literal
+
+import msgspec
 
 from beamloop.errors import InputError
 
 ValueType = Literal["int", "float"]
+WholeNumber = Annotated[int, msgspec.Meta(ge=1 - (1 << 63), le=(1 << 63) - 1)]
 
 MAX_VALUES = 32
 PULSE_ID: Final = (
@@ -15,8 +18,8 @@ PULSE_ID: Final = (
 # The other columns of a table of frames, and the other fields of an exported hit.
 _TAKEN_NAMES = (
     "run frame epoch time_s monitor photon_ev slot lane flags reduction n_peaks n_found n_hot n_dark_modules signal "
-    "background solvent offset tag sent_tag counted_at_ev hit usable refined indexed n_crystals resolution_a "
-    "findings transition geometry_known no_count always_dead epoch_mask"
+    "background solvent offset tag sent_tag counted_at_ev beam hit usable refined indexed n_crystals resolution_a "
+    "transition"
 )
 _NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,31}")
 

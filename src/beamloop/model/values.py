@@ -7,7 +7,7 @@ docs/reference/storage.md gives the layout.
 
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import Any, Literal, NamedTuple, TypeAlias
 
@@ -19,7 +19,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import Table
 from beamloop.model.value_names import MAX_VALUES, PULSE_ID, ValueType, require_name
 
-Values: TypeAlias = Mapping[str, npt.ArrayLike]
+Values: TypeAlias = Mapping[str, npt.ArrayLike | Sequence[float | None]]
 """By name, a number for each frame. NaN, None or a masked element stands for one that is missing."""
 
 Key = Literal["frame", "pulse_id"]
@@ -85,8 +85,8 @@ def index_run(key: Key, run: int | None) -> int:
     return -1 if key == PULSE_ID or run is None else -2 - run
 
 
-def _column(name: str, given: npt.ArrayLike) -> npt.NDArray[Any]:
-    column = np.asanyarray(given)
+def _column(name: str, given: Any) -> npt.NDArray[Any]:
+    column: npt.NDArray[Any] = np.asanyarray(given)
     if column.dtype.kind == "O" and column.ndim == 1:
         gaps = [it is None for it in column]
         column = np.ma.array([0 if gap else it for gap, it in zip(gaps, column, strict=True)], mask=gaps)
@@ -120,6 +120,8 @@ def _line_type(heading: Heading) -> np.dtype[Any]:
         require_name(name)
     if not 1 <= len(names) <= MAX_VALUES or len({heading.key, *names}) <= len(names):
         raise InputError(f"Give 1 to {MAX_VALUES} values with different names, besides {heading.key}.")
+    if (PULSE_ID, "float") in heading.columns:
+        raise InputError(f"Give {PULSE_ID} as integers, since a float would round it.")
     return np.dtype([(heading.key, "<i8"), *((name, STORED_TYPE[it]) for name, it in heading.columns)])
 
 

@@ -6,6 +6,7 @@ Peak positions are array indices. The chunks use only HDF5's own filters, so tha
 """
 
 import io
+from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,8 +18,10 @@ from beamloop.adapters.export.frame_fields import frame_fields
 from beamloop.errors import require
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import ROW, Table
+from beamloop.model.values import MISSING_INT
 from beamloop.science.geometry import Geometry
 from beamloop.science.reduction.photons import Array
+from beamloop.shots.joining import Columns
 
 DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/result_1"
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"
@@ -27,6 +30,8 @@ ALWAYS_DEAD = f"{_OURS}/always_dead"  # Only with flags: 1 for a pixel that is d
 EPOCH_MASK = (
     f"{_OURS}/epoch_mask"  # Only with flags, and if the epoch has a mask: 1 for a pixel that it hides.
 )
+VALUES = f"{_OURS}/values"  # The group of the shots' own. NaN, or an integer's `_FillValue`, means missing.
+MONITOR = f"{_OURS}/monitor"
 NO_COUNT = f"{_OURS}/no_count"
 _NO_ROWS = np.zeros(0, ROW)
 _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": "intensity"}
@@ -54,6 +59,7 @@ class Events(NamedTuple):
     n_crystals: Array
     findings: Array
     frames: list[Chunks]
+    values: Columns
     # Only with flags: the flat indices of the pixels that have no count, and that are saturated, in all these frames.
     always: tuple[Array, Array] | None = None
 
@@ -115,6 +121,7 @@ class CxiWriter:
         most_peaks: int,
         *,
         geometry_known: bool = True,
+        value_types: Mapping[str, str] = {},
         epoch_mask: Array | None = None,
     ) -> None:
         self._sink = _Sink(path, "w+")
@@ -143,6 +150,7 @@ class CxiWriter:
             (f"{PEAKS}/nPeaks", "<i4", (), 1024),
             (PHOTON_ENERGY, "<f8", (), 1024),
             *((f"{_OURS}/{name}", it.dtype, (), 1024) for name, it in frame_fields(_NO_ROWS, epoch).items()),
+            *((f"{VALUES}/{name}", dtype, (), 1024) for name, dtype in value_types.items()),
             (f"{_OURS}/n_crystals", "u1", (), 1024),
             (f"{_OURS}/findings", "u1", (), 1024),
         ):
@@ -151,6 +159,8 @@ class CxiWriter:
             stack.attrs["axes"] = ":".join(
                 ["experiment_identifier", *(("y", "x") if len(shape) == 2 else ())]
             )
+            if name.startswith(VALUES) and stack.dtype.kind == "i":
+                stack.attrs["_FillValue"] = MISSING_INT
             self._stacks[name] = stack
 
     def write(self, events: Events) -> None:
@@ -171,6 +181,7 @@ class CxiWriter:
             f"{PEAKS}/nPeaks": rows["n_peaks"],
             PHOTON_ENERGY: events.photon_ev,
             **{f"{_OURS}/{name}": column for name, column in frame_fields(rows, self._epoch).items()},
+            **{f"{VALUES}/{name}": column for name, column in events.values.items()},
             f"{_OURS}/n_crystals": events.n_crystals,
             f"{_OURS}/findings": events.findings,
         }.items():

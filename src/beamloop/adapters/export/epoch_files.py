@@ -45,6 +45,7 @@ async def write_files(
                 renderer.geometry,
                 subject.most_peaks,
                 geometry_known=known,
+                value_types=subject.value_types,
                 epoch_mask=renderer.epoch_mask,
             )
             writers.enter_context(closing(cxi))

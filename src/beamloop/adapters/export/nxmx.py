@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from beamloop.adapters.export.cxi import ALWAYS_DEAD, DATA, EPOCH_MASK, PHOTON_ENERGY
+from beamloop.adapters.export.cxi import ALWAYS_DEAD, DATA, EPOCH_MASK, PHOTON_ENERGY, VALUES
 from beamloop.adapters.export.pixel_flags import DEAD, TRUSTED
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
@@ -66,6 +66,11 @@ def master_at(
         if EPOCH_MASK in source:
             mask |= source[EPOCH_MASK][()].astype("<i4") * _USER_BIT
         _detector(instrument, geometry, sensor).create_dataset("pixel_mask", data=mask, compression=1)
+        if VALUES in source:
+            values = _group(entry, "values", "NXcollection")
+            for name, stack in source[VALUES].items():
+                values[name] = stack[()][events]
+                values[name].attrs.update({key: it for key, it in stack.attrs.items() if key != "axes"})
         frames = h5py.VirtualSource(os.path.relpath(cxi, path.parent), DATA, source[DATA].shape)
         layout = h5py.VirtualLayout((len(events), *geometry.shape), "<i4")
         layout.dcpl.set_obj_track_times(False)  # So the same master has the same bytes.

@@ -68,6 +68,7 @@ class PartExporter:
                     self._folder / subject.subfolder / f"{subject.epoch_stem}.cell", cell.text()
                 )
             held = await self._source.locate(part)
+            later = await self._source.locate_later_values(part, older.basis.pulse_ids if older else None)
             basis = Basis(
                 self._meaning(subject),
                 part.epoch.indexing.version,
@@ -77,6 +78,7 @@ class PartExporter:
                 part.epoch.run,
                 opening_of(part.epoch),
                 self._flags,
+                BatchSet.union(later.values()),
             )
             ahead = older and not part.divided and older.basis.end_frame > part.end_frame
             if older and (ahead or older.basis.version > basis.version):
@@ -95,7 +97,9 @@ class PartExporter:
                 return older
             self._progress(f"{subject.stem}: finding the hits")
             found = await self._source.find(part, held)
-            basis = replace(basis, batches=found.batches)
+            basis = replace(
+                basis, batches=found.batches, later_values=found.later_values, pulse_ids=found.pulse_ids
+            )
             receipt = Receipt(
                 basis, found.digest(), found.n_frames, len(found.winners), 0, found.indexed, {}, found.refined
             )
@@ -302,7 +306,7 @@ class PartExporter:
         # The parts share one geometry file, and no part knows whether the energy varies in another.
         varies = part.divided or bool((rows["photon_ev"] > 0).any())
         subject = replace(subject, energy_varies=varies, most_peaks=int(rows["n_peaks"].max()))
-
+        subject = replace(subject, value_types={name: it.dtype.str for name, it in found.values.items()})
         subject = replace(subject, counts_per_photon=await self._scales.of(subject, rows), flags=self._flags)
         if self._flags:
             subject = replace(subject, mask_file=await self.setups.compressed_mask(subject.epoch))

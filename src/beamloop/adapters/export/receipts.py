@@ -27,6 +27,10 @@ class Basis(msgspec.Struct, frozen=True):
     run: int | None = None
     opening: str | None = None  # As `opening_of` gives it.
     flags: bool = False  # Its pixels can be read through an NXmx master.
+    later_values: BatchSet = msgspec.field(
+        default_factory=BatchSet
+    )  # Those of values that came apart from it.
+    pulse_ids: tuple[int, int] | None = None  # The lowest and highest of its frames.
 
     def is_of(self, epoch: Epoch) -> bool:
         return self.run in (None, epoch.run) and self.opening in (None, opening_of(epoch))
@@ -39,7 +43,11 @@ class Basis(msgspec.Struct, frozen=True):
         return self.pixels >= other.pixels and self.flags >= other.flags
 
     def is_as_new_as(self, other: "Basis") -> bool:
-        return self.end_frame >= other.end_frame and other.batches <= self.batches
+        return (
+            self.end_frame >= other.end_frame
+            and other.batches <= self.batches
+            and other.later_values <= self.later_values
+        )
 
 
 class Receipt(msgspec.Struct, frozen=True):

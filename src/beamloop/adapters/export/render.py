@@ -51,6 +51,7 @@ class Subject(msgspec.Struct, frozen=True):
     counts_per_photon: float = 1.0  # Another if the pixels were calibrated at another energy than counts now.
     flags: bool = False  # Pixels without a count get the values of `pixel_flags`.
     mask_file: bytes = b""  # Only with flags: the epoch's stored mask.npy, compressed. Empty if it has none.
+    value_types: dict[str, str] = {}  # NumPy's name for the type of each of the shots' own values.
 
     @property
     def epoch_stem(self) -> str:
@@ -154,7 +155,9 @@ class Renderer:
         if not self._subject.pixels:
             return Rendered(stream, None)
         frames, always = self._frames(hits, saturated)
-        return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames, always))
+        return Rendered(
+            stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames, hits.values, always)
+        )
 
     def _frames(
         self, hits: Hits, saturated: Sequence[Array]
@@ -200,7 +203,7 @@ class Renderer:
 
     def _chunks(self, hits: Hits, first_event: int, photon_ev: Array, findings: Table) -> list[Chunk]:
         rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
-        chunks, headers = [], stream_headers(rows, epoch)
+        chunks, headers = [], stream_headers(rows, epoch, hits.values)
         recovered = are_rechecked(findings, epoch) & (hits.n_crystals > 0)
         spans = zip(
             _spans(rows["n_peaks"]), _spans(hits.n_crystals), _spans(rows["pixel_bytes"]), strict=True

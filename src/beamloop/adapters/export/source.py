@@ -35,6 +35,7 @@ from beamloop.model.records import (
 )
 from beamloop.science.pixels import pixels_in
 from beamloop.science.reduction.photons import Array
+from beamloop.shots.joining import ALL_LATER_VALUES, Columns, PulseIds, RunValues, locate_later_values
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -60,6 +61,7 @@ class Hits(NamedTuple):
     pixels: Array  # Bytes. Empty if they were not asked for.
     n_crystals: Array
     crystals: Table
+    values: Columns = {}
 
 
 class Found(NamedTuple):
@@ -79,6 +81,10 @@ class Found(NamedTuple):
         0, WINNER
     )  # Hits of which only the row is stored. They are not in `winners`.
     spares: Table = np.empty(0, WINNER)  # Further whole records of the winners' frames, by frame.
+    valued: Table = np.empty(0, np.int64)  # The numbers of all these hits, rising.
+    values: Columns = {}  # One element for each of `valued`.
+    later_values: BatchSet = BatchSet()  # The batches of values that came apart from their frames.
+    pulse_ids: PulseIds | None = None
 
     @property
     def frames(self) -> Array:
@@ -92,12 +98,18 @@ class Found(NamedTuple):
         digest = xxhash.xxh3_128(np.ascontiguousarray(self.winners["row"]).view(np.uint8).data)
         digest.update(self.winners["n_crystals"].tobytes() + self._crystals_of(self.winners).tobytes())
         digest.update(self.disputed["row"].tobytes())
+        for name, column in self.values.items():
+            digest.update(name.encode() + column.tobytes())
         return digest.hexdigest()
 
     def hits(self, winners: Table, blobs: Blobs) -> Hits:
         rows, pixels = winners["row"].copy(), np.frombuffer(b"".join(blobs), np.uint8)
         peaks = self.peaks.take(_places(winners["first_peak"], rows["n_peaks"]))
-        return Hits(rows, peaks, pixels, winners["n_crystals"].astype(np.int64), self._crystals_of(winners))
+        places = np.searchsorted(self.valued, rows["frame"])
+        values = {name: column[places] for name, column in self.values.items()}
+        return Hits(
+            rows, peaks, pixels, winners["n_crystals"].astype(np.int64), self._crystals_of(winners), values
+        )
 
     def twins_of(self, place: int) -> list[np.void]:
         """Where else this winner's record is stored, as when its lane has sent it twice."""
@@ -126,6 +138,7 @@ class Source:
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
         self._ranges = RangeReader(self._host, self._nodes, patient=True)
         self._asked_all_at = -math.inf
+        self._has_later_values: bool | None = None
         # The edge nodes that were ever silent. Even one may hide a batch, if its partner's disk is old or empty.
         self.silent_edges = set(snapshot.silent)
         self.unread = BatchSet()  # Those that a node listed, and none gave.
@@ -143,7 +156,7 @@ class Source:
 
     async def ask_all_nodes(self) -> None:
         await self._ranges.probe()
-        self._asked_all_at = self._host.now()
+        self._asked_all_at, self._has_later_values = self._host.now(), None
 
     async def unplaced(self, most_frames: int) -> list[Stretch]:
         """The hits that are stored by now and lie in no epoch. A running cluster first gets time to place them."""
@@ -182,14 +195,24 @@ class Source:
         self._note_silence()
         return held
 
+    async def locate_later_values(self, part: Part, pulse_ids: PulseIds | None) -> dict[str, BatchSet]:
+        if self._has_later_values is None:
+            self._has_later_values = any((await self._ranges.locate(ALL_LATER_VALUES)).values())
+        held = (
+            await locate_later_values(self._ranges, part.request, pulse_ids) if self._has_later_values else {}
+        )
+        self._note_silence()
+        return held
+
     async def find(self, part: Part, held: dict[str, BatchSet]) -> Found:
         """`held` is what `locate` gave."""
-        traits = bytearray()
+        traits, values = bytearray(), RunValues(part.epoch.run)
         with tempfile.TemporaryFile() as peaks:
             winners = Winners(peaks)
 
             def take(lot: Lot) -> None:
-                if lot.records.run == part.epoch.run:
+                values.add(lot.records)
+                if lot.records.run == part.epoch.run and len(lot.records.rows):
                     rows = lot.records.rows
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
                     if lot.records.kind in FRAME_KINDS:
@@ -210,19 +233,29 @@ class Source:
         seen = np.frombuffer(traits, TRAITS)
         disputed = _by_batch(winners.take_out(numbers := disputed_frames(seen)))
         frames, crystals = winners.tables()
-        n_frames = len(np.unique(seen["frame"]))
+        every = np.unique(seen["frame"])
+        pulse_ids = values.pulse_ids(every)
+        listed = BatchSet.union((held := await self.locate_later_values(part, pulse_ids)).values())
+        later_values = await self._ranges.read(held, lambda lot: values.add(lot.records))
+        self.unread.update(listed - later_values)
+        valued = np.union1d(frames["row"]["frame"], numbers)
+        places = np.searchsorted(every, valued)
         alone = frames["kind"] == Kind.ROWS
         return Found(
             _by_batch(frames.compress(~alone)),
             mapped,
             crystals,
-            n_frames,
+            len(every),
             came,
             winners.n_refined,
             disputed,
             len(numbers),
             frames.compress(alone),
             winners.spares,
+            valued,
+            {name: column[places] for name, column in values.of(every, self.cluster.values).items()},
+            later_values,
+            pulse_ids,
         )
 
     async def hits(

@@ -1,6 +1,7 @@
 """Frames in other people's files: CBF, CXI, NXmx and slsReceiver's raw files."""
 
 from collections.abc import Collection
+from dataclasses import replace
 from pathlib import Path
 
 from beamloop.adapters.files.cbf import open_cbf
@@ -31,7 +32,7 @@ def open_frames(
     if ".cbf" in suffixes:
         return open_cbf(path, geometry, ignored)
     if suffixes & {".h5", ".hdf5", ".hdf", ".cxi", ".nxs", ".nx", ".nx5", ".nxmx"}:
-        return open_hdf5(path, geometry, skip_absent, corrections, ignored)
+        return replace(open_hdf5(path, geometry, skip_absent, corrections, ignored), is_hdf5=True)
     if path.suffix == ".json":
         return open_sls_raw(path, skip_absent)
     raise InputError(

@@ -1,7 +1,7 @@
 """What every reader of frame files returns."""
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
@@ -37,6 +37,9 @@ class FrameFile:
     counts_photons: bool = False  # Its header says so.
     cells: Array | None = None  # Each frame's storage cell, if the frames are raw and the file records it.
     settings: frozenset[int] = frozenset()  # slsReceiver's files only: those that its modules record.
+    is_hdf5: bool = False
+    monitor: Array | float = np.nan  # The beam monitor: one for each frame, or one for all.
+    values: Mapping[str, Array] = field(default_factory=dict)  # By name, a number for each frame.
 
     def __len__(self) -> int:
         return len(self.events)

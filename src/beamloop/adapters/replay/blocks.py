@@ -12,6 +12,7 @@ import numpy as np
 from beamloop.adapters.files import FrameFile
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
+from beamloop.model.values import Values
 from beamloop.science.reduction.photons import Array
 
 _BLOCK_BYTES = 2 << 20
@@ -21,7 +22,7 @@ _FILES_AT_ONCE = 3, 16  # One for each core, within these.
 
 async def blocks_of(
     files: Sequence[FrameFile], shape: tuple[int, int]
-) -> AsyncGenerator[tuple[Table, list[Array]], None]:
+) -> AsyncGenerator[tuple[Table, list[Array], Values], None]:
     at_once = int(np.clip(len(os.sched_getaffinity(0)), *_FILES_AT_ONCE))
     unopened = (_Reader(file, shape) for file in files)
     readers, first, began_s = deque(itertools.islice(unopened, at_once)), 0, time.monotonic()
@@ -31,11 +32,12 @@ async def blocks_of(
             while pixels := await reader.take():
                 info = np.zeros(len(pixels), FRAME_INFO)
                 info["frame"] = first + np.arange(len(pixels))
-                info["time_s"], info["monitor"] = time.monotonic() - began_s, np.nan
-                info["photon_ev"] = reader.file.photon_ev[done : done + len(pixels)]
-                info["slot"] = reader.file.slots[done : done + len(pixels)]
+                file, own = reader.file, slice(done, done + len(pixels))
+                info["time_s"] = time.monotonic() - began_s
+                info["monitor"] = np.broadcast_to(file.monitor, len(file))[own]
+                info["photon_ev"], info["slot"] = file.photon_ev[own], file.slots[own]
                 first, done = first + len(pixels), done + len(pixels)
-                yield info, pixels
+                yield info, pixels, {name: column[own] for name, column in file.values.items()}
             readers.popleft()
             readers += itertools.islice(unopened, 1)
     finally:

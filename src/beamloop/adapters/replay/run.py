@@ -66,10 +66,10 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
             host, cluster.nodes("edge"), 0, window_s, on_lost=lambda *lost: losses.append(lost[2])
         ) as lane:
             while block and not losses:
-                info, pixels = block
+                info, pixels, values = block
                 sent = int(info["frame"][-1]) + 1
                 series = replace(series, captured=sent)
-                lane.offer(run, info, Loan(pixels), jungfrau_settings=settings)
+                lane.offer(run, info, Loan(pixels), values=values, jungfrau_settings=settings)
                 progress(f"Sent {sent:,} of {total:,} frames")
                 await lane.flush(_BLOCKS_IN_FLIGHT)
                 block = await anext(blocks, None)

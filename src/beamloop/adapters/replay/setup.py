@@ -21,6 +21,7 @@ from beamloop.adapters.replay.headers import (
     with_photon_energy,
     with_scale,
 )
+from beamloop.adapters.replay.values import declared_for, parse_places, with_values
 from beamloop.config.cluster import Cluster, Role
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.config.file import write_cluster
@@ -51,6 +52,7 @@ class Request:
     skip_absent: bool = False
     adu_per_photon: float | None = None
     ignored_fields: Sequence[str] = ()
+    values: Sequence[str] = ()  # Each is NAME=/path/of/a/dataset.
 
 
 def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
@@ -69,8 +71,9 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
         corrections=corrections,
         ignored=request.ignored_fields,
     )
+    places = parse_places(request.values)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        files = list(threads.map(read, request.files))
+        files = list(threads.map(lambda path: with_values(read(path), places, given), request.files))
     if (geometry := given) is None:
         geometry = own_geometry(files).supplied(request.distance_mm, request.photon_ev)
         files = [cropped(file, geometry.shape) for file in files]
@@ -111,6 +114,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
         instrument=InstrumentConfig(counter=next(addresses), counter_lag_s=0.0),
         indexing=IndexingConfig("sample.cell" if cell else None, at_hutch=False),
         node=local_nodes(counts, addresses),
+        values=declared_for(files),
     )
     write_cluster(cluster, folder / "cluster.toml")
     return folder / "cluster.toml", files

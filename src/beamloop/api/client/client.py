@@ -20,6 +20,7 @@ import msgspec
 from beamloop.api.client.command_sender import RETRY_PAUSE_S, CommandSender, checked
 from beamloop.api.client.current_result import CurrentResult
 from beamloop.api.client.quality_client import merged, mtz_file, through_takeover
+from beamloop.api.client.shots_client import ShotCalls
 from beamloop.api.client.transport import Transport, decoded
 from beamloop.api.client.trial_client import attend, end_trial, later_state
 from beamloop.api.commissioning import plan as planning
@@ -83,7 +84,7 @@ def connect(
     return Client(transport, name or os.environ.get("USER", ""))
 
 
-class Client:
+class Client(ShotCalls):
     """Reads a cluster's results and steers its instrument. `connect` makes one, and `with` closes it.
 
     Calls block. Unless a method says otherwise, it raises `Unreachable` if no API process answers.

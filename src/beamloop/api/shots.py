@@ -1,0 +1,125 @@
+"""The routes about single shots: values that come later, tables of frames, and maps."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from functools import partial
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+import msgspec
+from fastapi import Request, Response
+from fastapi.responses import StreamingResponse
+from starlette.exceptions import HTTPException
+
+from beamloop.api.guard import decoded_body
+from beamloop.api.recent import Recent
+from beamloop.api.routes import Before, Count
+from beamloop.api.schema import Routes, as_json
+from beamloop.api.services import Services
+from beamloop.errors import InputError
+from beamloop.model.epochs import Epoch
+from beamloop.model.shot_documents import FramePiece, LaterValues, ShotMap, ValuesSaved
+from beamloop.model.value_names import ValueType
+
+if TYPE_CHECKING:
+    from beamloop.shots.service import Shots, SurveyKey
+
+MOST_EPOCHS = 2000
+LOOKS_BACK = 50  # Among so many of the newest epochs, the default is the last steady one with frames.
+TABLE_TYPE = "application/octet-stream"
+_EXAMPLE = '{"by": "pulse_id", "keys": [7001, 7002], "values": {"delay_ps": [0.31, null]}}'
+
+
+class ShotRoutes:
+    def __init__(self, services: Services) -> None:
+        self._services, self._recent = services, Recent()
+        self._shots: Shots | None = None
+        self._loading = asyncio.Lock()
+
+    def close(self) -> None:
+        if self._shots:
+            self._shots.close()
+
+    def add_to(self, routes: Routes) -> None:
+        routes.get("/values", dict[str, ValueType])(self.declared_values)
+        routes.post("/values", LaterValues, {200: ValuesSaved})(self.add_values)
+        routes.get("/frames", bytes, TABLE_TYPE)(self.frames)
+        routes.get("/map", ShotMap)(self.shot_map)
+
+    async def declared_values(self) -> Response:
+        """The values that the cluster file declares, with their types."""
+        return as_json(self._services.cluster.values)
+
+    async def add_values(self, request: Request) -> Response:
+        """Save values that did not come with their frames. The answer comes once they are on two edge nodes."""
+        later = await decoded_body(request, LaterValues, "list of values", _EXAMPLE)
+        await (await self._loaded()).save(later)
+        return as_json(ValuesSaved(len(later.keys)))
+
+    async def frames(
+        self,
+        epoch: Before = None,
+        last_epoch: Before = None,
+        first_frame: Count = 0,
+        end_frame: Before = None,
+    ) -> Response:
+        """Every saved frame of the epochs from `epoch` to `last_epoch`, blanks included, in binary pieces."""
+        numbers = range(first_frame, 1 << 63 if end_frame is None else end_frame)
+        pieces = (await self._loaded()).table(await self._epochs(epoch, last_epoch), numbers)
+        first = await anext(pieces)  # An error in it still gets its status and its words.
+
+        async def parts() -> AsyncIterator[bytes]:
+            piece: FramePiece | None = first
+            while piece:
+                yield len(encoded := msgspec.msgpack.encode(piece)).to_bytes(4, "little") + encoded
+                piece = await anext(pieces, None)
+
+        return StreamingResponse(parts(), media_type=TABLE_TYPE)
+
+    async def shot_map(
+        self,
+        x: str,
+        y: str = "",
+        x_bins: str = "200",
+        y_bins: str = "200",
+        epoch: Before = None,
+        last_epoch: Before = None,
+    ) -> Response:
+        """Hit rate and yield over one or two values. A large map fills in over several requests: see `age_s`."""
+        names, bins = ((x, y), (x_bins, y_bins)) if y else ((x,), (x_bins,))
+        question = (names, epoch, last_epoch), bins
+        return as_json(msgspec.Raw(await self._recent.fresh(question, partial(self._map, *question))))
+
+    async def _map(self, key: "SurveyKey", bins: tuple[str, ...]) -> bytes:
+        epochs = await self._epochs(*key[1:])
+        return msgspec.json.encode(await (await self._loaded()).map(key, epochs, bins))
+
+    async def _epochs(self, first: int | None, last: int | None) -> list[Epoch]:
+        shots, feed = await self._loaded(), self._services.feed
+        await feed.current()
+        await shots.read_epochs()
+        known, newest = shots.epoch_map, len(shots.epoch_map.epochs) - 1
+        if first is None:
+            if last is not None:
+                raise InputError("Give `epoch` with `last_epoch`.")
+            recent = (known.epochs[it] for it in range(newest, max(newest - LOOKS_BACK, -1), -1))
+            steady = (
+                it.number for it in recent if it.kind == "steady" and known.final_end(it) > it.first_frame
+            )
+            first = next(steady, newest)
+        if first > newest:
+            raise HTTPException(404, f"There is no epoch {first}. The newest is {newest}.")
+        numbers = range(first, min(first if last is None else last, newest) + 1)
+        if not 1 <= len(numbers) <= MOST_EPOCHS:
+            raise InputError(f"Ask for 1 to {MOST_EPOCHS:,} epochs, with the earliest first.")
+        results = await feed.some(numbers)
+        return [shots.so_far(it, results.get(it)) for it in numbers]
+
+    async def _loaded(self) -> "Shots":
+        """On first use, and off the event loop: it brings in numba, which would slow every restart."""
+        async with self._loading:
+            if self._shots is None:
+                host, cluster, store = self._services.host, self._services.cluster, self._services.store
+                module = await host.offload(import_module, "beamloop.shots.service")
+                self._shots = module.Shots(host, cluster, store)
+        return self._shots

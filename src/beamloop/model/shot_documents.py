@@ -1,0 +1,56 @@
+"""What the API takes and gives about single shots: values that come later, tables of frames, and maps."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from beamloop.model.value_names import WholeNumber
+
+
+class LaterValues(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Each list of `values` has a number, or null, for each of the `keys`."""
+
+    by: Literal["frame", "pulse_id"]
+    keys: list[WholeNumber]
+    values: dict[str, list[WholeNumber | float | None]]
+    run: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)] | None = None  # Frame numbers need it.
+
+
+class ValuesSaved(msgspec.Struct, frozen=True):
+    keys: int
+
+
+class FramePiece(msgspec.Struct, frozen=True):
+    """Some rows of a table of frames, all of one epoch. Each is sent as MessagePack, after its length in 4 bytes."""
+
+    epoch: int
+    run: int
+    tags: tuple[str, ...]  # The names of the numbers in the column `tag`.
+    columns: dict[str, tuple[str, bytes]]  # NumPy's name for each one's type, and its elements.
+
+
+class Axis(msgspec.Struct, frozen=True):
+    name: str
+    centres: list[float]
+    edges: list[float]  # One more. A bin includes its lower edge, and the last its upper one too.
+
+
+class ShotMap(msgspec.Struct, frozen=True):
+    """Counts over the bins of one or two values. Each list has a cell for each bin, and the first axis runs fastest."""
+
+    first_epoch: int
+    last_epoch: int
+    axes: list[Axis]
+    frames: list[int]  # With beam.
+    hits: list[int]
+    refined: list[int]  # Hits that the indexer has answered for.
+    indexed: list[int]
+    hit_rate: list[float | None]
+    # The hit rate times the indexed share of the refined hits. Null while a cell has hits and none is refined.
+    yield_: list[float | None] = msgspec.field(name="yield")
+    captured: int  # The frames that the map is about.
+    saved: int  # Those of them that have been read.
+    without_values: int  # Saved frames that lack a value, and so lie in no cell.
+    outside: int  # Saved frames whose values lie beyond the bins.
+    age_s: float | None  # Since the stretch that was read longest ago. Null while some has not been read.
+    coverage: str  # The same in words.

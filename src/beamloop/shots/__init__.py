@@ -1,0 +1,1 @@
+"""Reads saved frames back with their own values, as tables and as maps. The ledger takes no part in it."""

@@ -1,0 +1,141 @@
+"""Answers an API process's questions about single shots. It does nothing while nobody asks."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.members import VALUES_FORMAT
+from beamloop.control import epoch_map
+from beamloop.control.store import Store
+from beamloop.errors import InputError, Unreachable
+from beamloop.ledger.counting.frame_classifier import reader_for
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import PEAK, ROW, Kind, Records
+from beamloop.model.results import Result
+from beamloop.model.shot_documents import FramePiece, LaterValues, ShotMap
+from beamloop.model.values import MISSING, STORED_TYPE, pack_values
+from beamloop.net.host import Host
+from beamloop.shots.bins import parse_bins
+from beamloop.shots.frames import ROW_COLUMNS, STRETCH_FRAMES, EdgeLogs, Stretch
+from beamloop.shots.maps import Survey
+from beamloop.storage.client import LogClient
+
+MOST_FRAMES_AN_EPOCH = 1 << 32  # An epoch with more spans a leap of the counter.
+SURVEYS_KEPT, SURVEY_KEPT_S = 4, 60.0
+
+SurveyKey = tuple[
+    tuple[str, ...], int | None, int | None
+]  # The names of its values, and the epochs that were asked for.
+
+
+class Shots:
+    def __init__(self, host: Host, cluster: Cluster, store: Store) -> None:
+        self._host, self._cluster, self._store = host, cluster, store
+        self.epoch_map = epoch_map.EpochMap()
+        self._classifier = reader_for(cluster)
+        self._classifier.geometries = self.epoch_map.geometries
+        self._log = LogClient(host, cluster.nodes("edge"))
+        # One stretch of a table is read at a time, and one map beside it, so that viewers of results do not wait.
+        self._table_logs, self._table_turn = EdgeLogs(host, cluster), asyncio.Lock()
+        self._map_logs, self._map_turn = EdgeLogs(host, cluster), asyncio.Lock()
+        self._surveys: dict[
+            SurveyKey, tuple[Survey, asyncio.TimerHandle]
+        ] = {}  # The last that was used is last.
+
+    def close(self) -> None:
+        for it in self._log, self._table_logs, self._map_logs:
+            it.close()
+        for _, timer in self._surveys.values():
+            timer.cancel()
+
+    async def read_epochs(self) -> None:
+        """Bring `epoch_map` up to date."""
+        entries = await self.epoch_map.read_rest(self._store, [])
+        self.epoch_map.apply(entries or await self._store.read(prefixes=[epoch_map.PREFIX]), None)
+
+    def so_far(self, number: int, result: Result | None) -> Epoch:
+        """This epoch with the frames that are its own for good, and at the indexing version of its result."""
+        end_frame = self.epoch_map.final_end(epoch := self.epoch_map.epochs[number])
+        if result:
+            epoch, end_frame = (
+                epoch.at_version(result.indexing.version),
+                max(end_frame, result.end_frame or 0),
+            )
+        return replace(epoch, end_frame=end_frame)
+
+    async def table(self, epochs: Sequence[Epoch], frames: range) -> AsyncIterator[FramePiece]:
+        """The saved ones of these frame numbers, in at least one piece. `epochs` are as `so_far` gives them."""
+        spans = [
+            (it, max(it.first_frame, frames.start), min(it.end_frame or 0, frames.stop)) for it in epochs
+        ]
+        for epoch, first, end in spans:
+            if end - first > MOST_FRAMES_AN_EPOCH:
+                raise InputError(
+                    f"The frame counter leapt in epoch {epoch.number}. Ask for a range of its frames."
+                )
+        for epoch, first, end in [it for it in spans if it[1] < it[2]] or spans[:1]:
+            for start in range(first, max(end, first + 1), STRETCH_FRAMES):
+                stretch = Stretch(epoch, start, self._classifier, self._cluster.values)
+                async with self._table_turn:
+                    await stretch.update(self._table_logs, min(start + STRETCH_FRAMES, max(end, start)))
+                columns = {name: (it.dtype.str, it.tobytes()) for name, it in stretch.columns.items()}
+                yield FramePiece(epoch.number, epoch.run, epoch.tagging.labels, columns)
+
+    async def map(self, key: SurveyKey, epochs: Sequence[Epoch], bins: Sequence[str]) -> ShotMap:
+        names, parsed = key[0], [parse_bins(it) for it in bins]
+        for name in names:
+            if name not in (known := [*self._cluster.values, *ROW_COLUMNS, "photon_ev"]):
+                raise InputError(f"No value is called {name!r}. A map can go by {', '.join(known)}.")
+        async with self._map_turn:
+            await (survey := self._survey(key)).update(self._map_logs, epochs)
+            return await self._host.offload(survey.map, parsed, self._host.now())
+
+    async def save(self, later: LaterValues) -> None:
+        """Returns once two edge nodes have synced them."""
+        records, members = self._records_of(later), self._host.membership.members
+        if members.known.stored_format < VALUES_FORMAT:
+            await self._log.holdings()
+        if members.known.stored_format < VALUES_FORMAT:
+            raise Unreachable(
+                "The edge nodes store no values yet. Restart them with [values] in their cluster file."
+            )
+        await self._log.save(records)
+
+    def _records_of(self, later: LaterValues) -> Records:
+        declared, columns = self._cluster.values, {}
+        if later.by == "frame" and later.run is None:
+            raise InputError("Frame numbers begin again with each run, so give the `run` too.")
+        if not later.keys:
+            raise InputError(f"Give at least one {later.by}.")
+        for name in (*later.values, *[later.by] * (later.by != "frame")):
+            if name not in declared:
+                raise InputError(f"{name!r} is not declared under [values] in the cluster file.")
+        for name, numbers in later.values.items():
+            if (of_type := declared[name]) == "int" and any(
+                it and (it % 1 or abs(it) >= 1 << 63) for it in numbers
+            ):
+                raise InputError(f'{name} is declared as "int", so its numbers must be whole.')
+            convert = int if of_type == "int" else float
+            filled = [MISSING[of_type] if it is None else convert(it) for it in numbers]
+            columns[name] = np.array(filled, STORED_TYPE[of_type])
+        unix_ns = max(round(self._host.unix_time() * 1e9), 1)
+        values = pack_values(later.keys, columns, later.by, unix_ns, later.run)
+        return Records(Kind.ROWS, 0, np.empty(0, ROW), np.empty(0, PEAK), values=values)
+
+    def _survey(self, key: SurveyKey) -> Survey:
+        """It is kept for a while after its last use."""
+        survey = self._forget(key) or Survey(key[0], self._classifier, self._cluster.values)
+        self._surveys[key] = survey, asyncio.get_running_loop().call_later(SURVEY_KEPT_S, self._forget, key)
+        if len(self._surveys) > SURVEYS_KEPT:
+            self._forget(next(iter(self._surveys)))
+        return survey
+
+    def _forget(self, key: SurveyKey) -> Survey | None:
+        if key not in self._surveys:
+            return None
+        survey, timer = self._surveys.pop(key)
+        timer.cancel()
+        return survey
