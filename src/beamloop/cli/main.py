@@ -27,6 +27,7 @@ GROUPS = {
         "epochs",
         "compare",
         "enough",
+        "map",
         "leave-out",
         "quality",
         "export",
@@ -45,7 +46,11 @@ GROUPS = {
     ),
     "To test it": ("drill", "simulate"),
 }
-PYTHON_NAMES = {"try": "trial", "leave-out": "leave_out"}  # Where a command's name cannot be a module's.
+PYTHON_NAMES = {
+    "try": "trial",
+    "leave-out": "leave_out",
+    "map": "shot_map",
+}  # Where a command's name cannot be a module's.
 
 
 def _print_version(asked: bool) -> None:
