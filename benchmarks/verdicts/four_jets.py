@@ -12,6 +12,7 @@ import re
 import secrets
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -90,14 +91,18 @@ def main() -> None:
     parser.add_argument("--moves", type=int, default=600, help="for each case")
     parser.add_argument("--only", default="", help="the cases whose name has a match of this expression")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument(
+        "--every-look", action="store_true", help="see all 20 results a second, which is slower"
+    )
     options = parser.parse_args()
     print(f"seed {options.seed}, upset_s {options.declared}. Wrong calls are by {' / '.join(METRICS)}.")
     chosen = [case for case in cases(options.trace, options.declared) if re.search(options.only, case.name)]
     warm_up()
     play(replace(chosen[0], changes_a_run=1), 0, 0, direct=True)  # Compiled here, and not in every process.
+    watched = partial(play, direct=True, every_look=options.every_look, sparing=not options.every_look)
     runs = range(math.ceil(options.moves / MOVES_A_SHIFT))
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        jobs = [[pool.submit(play, case, run, options.seed, direct=True) for run in runs] for case in chosen]
+        jobs = [[pool.submit(watched, case, run, options.seed) for run in runs] for case in chosen]
         played = []
         for case, shifts in zip(chosen, jobs, strict=True):
             changes = [change for shift in shifts for change in shift.result()]

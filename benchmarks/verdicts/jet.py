@@ -246,6 +246,7 @@ def _trace(path: str) -> np.ndarray:
     return np.load(path)["hit"]
 
 
+@cache
 def true_hit_rate(setting: Setting) -> float:
     """The long-run share of hits, which the cap lowers a little on a rough, rich jet."""
     points, weights = np.polynomial.hermite_e.hermegauss(61)

@@ -53,7 +53,13 @@ class Change:
 
 
 def play(
-    case: Case, run: int, seed: int, at_hutch: bool = True, every_look: bool = False, direct: bool = False
+    case: Case,
+    run: int,
+    seed: int,
+    at_hutch: bool = True,
+    every_look: bool = False,
+    direct: bool = False,
+    sparing: bool = False,
 ) -> list[Change]:
     """`direct` leaves out the fold, the scheduler and the hutch, if the case tests only the jet."""
     random = np.random.default_rng([seed, run, *case.name.encode()])
@@ -63,7 +69,7 @@ def play(
     else:
         shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look, case.declared_s)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
-    shift.watching = every_look
+    shift.watching, shift.sparing = every_look, sparing
     for _ in range(1 + case.least_quiet_moves + run % (case.quiet_moves + 1)):
         for _ in shift.run(setting):
             pass

@@ -82,5 +82,5 @@ def _learn(counts: Counts, prior: Floats, slice_s: float) -> tuple[Floats, list[
     weights = np.where(KIND_VARIANCES, UPSET_WEIGHT, 1.0)[:, None] * prior
     shapes = decays((np.arange(len(counts.trials)) + 0.5) * slice_s)
     upsets, steps = fit_share(JET, weights, counts, [], shapes, slice_s)
-    belief = (weights * np.exp(upsets.log_likelihood - upsets.log_likelihood.max())).sum(axis=0)
+    belief = (weights * upsets.likelihood).sum(axis=0)
     return belief / belief.sum(), steps

@@ -133,10 +133,12 @@ def weigh(
     *,
     steady: bool = True,
     bound: UpsetBound = NO_UPSET,
+    is_open: bool = False,
 ) -> Evidence:
     """The evidence of one epoch, whose move may have upset the jet within this `bound`.
 
     `earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far.
+    Only the next move needs an epoch's end and its shams. So while it `is_open`, its mean stands in for that end.
     """
     if not tallies["frames"].any():
         return Evidence(earlier, wait_s=bound.wait_s)
@@ -196,7 +198,7 @@ def weigh(
     if sizes and jumps and cuts[0] * slice_s < max(PROMPT_S, bound.wait_s):
         sizes[0] = 0.0
     upset_end = min(first + round(start.upset_s / slice_s), end - 1)
-    last = whole.between(max(bounds[-2], upset_end), size).at_end(newest)
+    last = mean if is_open else whole.between(max(bounds[-2], upset_end), size).at_end(newest)
     lessons = Lessons(
         earlier.jet.after(oldest.jet.beliefs, newest.jet.beliefs, mean.seconds),
         newest.index_rate.beliefs.wander,
@@ -211,12 +213,13 @@ def weigh(
         unreturned,
         earlier.shams,
     )
-    steady_from = max(upset_end, end - FIT_SLICES)
-    parts = [place - steady_from for place in bounds[1:-1] if place > steady_from]
-    lessons = with_shams(lessons, tallies[steady_from:end], parts, slice_s)
-    if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
-        # The last step may be a burst that was about to end, so the next call must also hold without it.
-        last = _reaching_to(last, _log_values(whole.between(*bounds[-3:-1]).at_end(newest)))
+    if not is_open:
+        steady_from = max(upset_end, end - FIT_SLICES)
+        parts = [place - steady_from for place in bounds[1:-1] if place > steady_from]
+        lessons = with_shams(lessons, tallies[steady_from:end], parts, slice_s)
+        if places and (end - bounds[-2]) * slice_s < CONFIRM_S:
+            # The last step may be a burst that was about to end, so the next call must also hold without it.
+            last = _reaching_to(last, _log_values(whole.between(*bounds[-3:-1]).at_end(newest)))
     # An upset wears off whether or not its frames arrive.
     lost_s = np.count_nonzero(stay.tallies["blocked"] == 1) * slice_s
     if mean.seconds + lost_s < bound.wait_s:

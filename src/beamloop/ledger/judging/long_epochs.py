@@ -99,10 +99,11 @@ def weigh_kept(
     *,
     steady: bool,
     bound: UpsetBound = NO_UPSET,
+    is_open: bool = False,
 ) -> Evidence:
     """`weigh`, for tallies that may have been thinned out."""
     if not kept.dropped:
-        return weigh(tallies, sent, earlier, steps, slice_s, steady=steady, bound=bound)
+        return weigh(tallies, sent, earlier, steps, slice_s, steady=steady, bound=bound, is_open=is_open)
     indices = kept.indices(len(tallies) + kept.dropped)
     spread = weigh(
         *_part(tallies, sent, indices, kept.are_spread(indices)), earlier, (), slice_s, steady=False
@@ -123,6 +124,7 @@ def weigh_kept(
         joined,
         slice_s,
         bound=bound._replace(seconds=joined_s),
+        is_open=is_open,
     )
     found = sorted([*between, *(_moved(step, gap) for step in ends.steps if step.place != END_SLICES)])
     mean = dataclasses.replace(spread.mean, seconds=ends.mean.seconds) if spread.mean.estimates else ends.mean

@@ -106,6 +106,7 @@ class VerdictState:
         self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory, store, name)
         self._tags = TagReview(self._history, self.samples, config, store.mapping(f"{name} tags", bytes))
         self._outdated: set[int] = set()
+        self._without_end: int | None = None  # The epoch that was running when it was last weighed.
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
 
@@ -314,6 +315,8 @@ class VerdictState:
 
     def _weigh_up_to(self, number: int) -> None:
         history = self._history
+        if self._without_end in self.samples and not self._is_running(self._without_end):
+            self._outdated.add(self._without_end)
         # Oldest first, since each epoch starts from what the one before taught.
         for each in sorted(n for n in self._outdated if n <= number):
             self._outdated.remove(each)
@@ -331,7 +334,10 @@ class VerdictState:
                     sample.epoch_entries.slice_s,
                     steady=steady,
                     bound=history.upset_bound(each),
+                    is_open=self._is_running(each),
                 )
+                if self._is_running(each) or each == self._without_end:
+                    self._without_end = each if self._is_running(each) else None
                 history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each))
                 slices, slice_s = sample.epoch_entries.slices, sample.epoch_entries.slice_s
@@ -347,6 +353,9 @@ class VerdictState:
                     )
                 history.record(each, evidence.with_dropouts(*dropouts))
                 self._tags.outdate(each)
+
+    def _is_running(self, number: int) -> bool:
+        return number == self.newest and self._history.spans[number].is_open
 
     def _enter(self, number: int, span: Span) -> None:
         self.newest = max(self.newest, number)

@@ -69,8 +69,7 @@ class Beliefs(NamedTuple):
     )
 
     def after(self, upsets: Upsets) -> "Beliefs":
-        likelihood = np.exp(upsets.log_likelihood - upsets.log_likelihood.max())
-        expected, cautious = (weights * likelihood for weights in self)
+        expected, cautious = (weights * upsets.likelihood for weights in self)
         return Beliefs(expected / expected.sum(), cautious / cautious.sum())
 
     @property

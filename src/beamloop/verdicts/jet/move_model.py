@@ -22,8 +22,9 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.model.records import Table
+from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S, Linearised
-from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, UpsetBound, first_kind_like, fit_upsets
+from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, UpsetBound, first_kind_like
 from beamloop.verdicts.jet.wander import Series, WanderModel
 from beamloop.verdicts.mixture import Errors, Floats
 
@@ -65,11 +66,7 @@ class Level(NamedTuple):
     def errors(self, weights: Floats, scale: float) -> Errors:
         """Of an average of the slices with these weights, apart from its counting error. `scale` is the metric's."""
         (values, noise), _, smooth = self.slices
-        seen = np.isfinite(noise) & (weights > 0)
-        # It is the log of a ratio of counts, in which a slice counts by its rate too.
-        shares = weights[seen] * np.exp(smooth[seen])
-        log_mean, shares = np.log(shares.sum() / weights[seen].sum()), shares / shares.sum()
-        average, counting = log_mean + shares.dot((values - smooth)[seen]), (shares**2).dot(noise[seen])
+        average, counting = _average(*map(np.ascontiguousarray, (values, noise, smooth, weights)))
         centres, variances = average - self.centres, np.maximum(self.variances - counting, 0.0)
         return Errors.of(
             self.expected.ravel(), self.feared.ravel(), scale * centres.ravel(), scale**2 * variances.ravel()
@@ -103,49 +100,131 @@ def level_at_move(
         edge for edge in (*_EDGES[: _EDGES.searchsorted(size)].tolist(), reach, *steps) if 0 < edge < size
     }
     edges = np.array([0, *sorted(inner), size])
-    bins, widths_s = _binned(slices.series, trials, edges), np.diff(edges) * slice_s
+    values, noise = map(np.ascontiguousarray, slices.series)
+    bins = Series(*_binned(values, noise, np.ascontiguousarray(trials), edges))
+    widths_s = (edges[1:] - edges[:-1]) * slice_s
     points = np.flatnonzero(np.maximum(grid.feared, grid.learnt) > NEGLIGIBLE)
     events = _events(tuple(edges.tolist()), reach, bound, slice_s)
-    fit = grid.model.towards_the_move(bins, widths_s, events.shapes, points)
-    upsets = fit_upsets(
-        fit.log_likelihood, fit.scores[events.shape_of], fit.information[events.shape_of], events.priors
-    )
-    # The filter's level holds a part of an upset, which is taken out. After a step it lacks the rest of that step.
-    held = fit.shape_levels[events.shape_of] - (events.step_at > 0)[:, None]
-    log_likelihood, centres = upsets.log_likelihood, fit.level - upsets.heights * held
-    variances = fit.variance + upsets.variances * held**2
-    if reach:  # The last row is the upset of no particular shape.
+    fit = shapeless = grid.model.towards_the_move(bins, widths_s, events.shapes, points)
+    if reach:
         blurred = Series(bins.values, bins.noise + SHAPELESS_VARIANCE * (edges[:-1] < reach))
-        fit = grid.model.towards_the_move(blurred, widths_s, events.shapes[:0], points)
-        log_likelihood[-1], centres[-1], variances[-1] = fit.log_likelihood, fit.level, fit.variance
-    likelihood = np.exp(log_likelihood - log_likelihood.max())
-    calmness = np.where(events.is_slow[:, None], grid.model.calmness[points], 1.0)
-    usual = events.expected[:, None] * calmness + grid.habits[events.kind][:, None]
-    # The single slices tell the kinds of noise apart better than the bins do.
-    likelihood *= grid.learnt[points] / ((likelihood * usual).sum(axis=0) * grid.expected[points] + 1e-200)
-    expected = likelihood * usual * grid.expected[points]
-    # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts.
-    fears = (
-        grid.model.fear
-        * events.feared[:, None]
-        * np.where(events.is_slow[:, None], grid.model.fear * grid.model.calmness[points], 1.0)
+        shapeless = grid.model.towards_the_move(blurred, widths_s, events.shapes[:0], points)
+    likelihood, centres, variances = _fit_events(
+        *fit, *shapeless[:3], events.shape_of, events.priors, events.step_at
     )
-    feared = expected + likelihood * (
-        np.maximum(fears - usual, 0.0) * grid.expected[points]
-        + usual * np.maximum(grid.feared - grid.expected, 0.0)[points]
+    expected, feared = _weigh_events(
+        likelihood,
+        np.array([it[points] for it in (grid.expected, grid.feared, grid.learnt, grid.model.calmness)]),
+        events.expected,
+        grid.habits[events.kind],
+        events.feared,
+        events.is_slow,
+        grid.model.fear,
     )
-    total, by_length = expected.sum(), expected.sum(axis=1)[events.order].cumsum()
-    upset_slices = int(events.lengths[events.order[by_length.searchsorted(total / 2)]])
-    return Level(slices, expected / total, feared / total, centres, variances, events, upset_slices)
+    by_length = expected.sum(axis=1)[events.order].cumsum()
+    upset_slices = int(events.lengths[events.order[by_length.searchsorted(0.5)]])
+    return Level(slices, expected, feared, centres, variances, events, upset_slices)
 
 
-def _binned(series: Series, trials: Floats, edges: Table) -> Series:
-    seen = np.isfinite(series.noise) & (trials > 0)
-    weights = trials * seen
-    columns = np.stack([weights, weights * series.values, weights**2 * np.where(seen, series.noise, 0.0)])
-    total, values, noise = np.add.reduceat(columns, edges[:-1], axis=1)
-    divisor = np.where(total > 0, total, 1.0)
-    return Series(values / divisor, np.where(total > 0, noise / divisor**2, np.inf))
+@kernel(nogil=False)
+def _fit_events(
+    log_likelihood: Floats,
+    level: Floats,
+    variance: Floats,
+    scores: Floats,
+    information: Floats,
+    shape_levels: Floats,
+    shapeless_log_likelihood: Floats,
+    shapeless_level: Floats,
+    shapeless_variance: Floats,
+    shape_of: Table,
+    priors: Floats,
+    step_at: Floats,
+) -> tuple[Floats, Floats, Floats]:
+    """For each event and each kind of noise: the likelihood up to a factor, the level, and the variance of that."""
+    found = np.empty((4, len(shape_of), len(level)))
+    likelihood, centres, variances, narrowings = found[0], found[1], found[2], found[3]
+    for event, shape in enumerate(shape_of):
+        for g in range(len(level)):
+            narrowings[event, g] = 1 / (1 + priors[event] * information[shape, g])
+            of_height = priors[event] * narrowings[event, g]
+            # The filter's level holds a part of an upset, which is taken out. After a step it lacks the rest of it.
+            height, held = scores[shape, g] * of_height, shape_levels[shape, g] - (step_at[event] > 0)
+            likelihood[event, g] = log_likelihood[g] + scores[shape, g] * height / 2
+            centres[event, g], variances[event, g] = (
+                level[g] - height * held,
+                variance[g] + of_height * held**2,
+            )
+    # The last event is the upset of no particular shape, if there may be any.
+    for g in range(len(level)):
+        likelihood[-1, g] = shapeless_log_likelihood[g]
+        centres[-1, g], variances[-1, g] = shapeless_level[g], shapeless_variance[g]
+    peak = likelihood.max()
+    for event in range(len(shape_of)):
+        for g in range(len(level)):
+            likelihood[event, g] = np.exp(max(likelihood[event, g] - peak, -600)) * np.sqrt(
+                narrowings[event, g]
+            )
+    return likelihood, centres, variances
+
+
+@kernel(nogil=False)
+def _weigh_events(
+    likelihood: Floats,
+    of_noise: Floats,
+    usual: Floats,
+    habits: Floats,
+    fears: Floats,
+    is_slow: Table,
+    fear: float,
+) -> tuple[Floats, Floats]:
+    """The weights that are expected, which add up to 1, and those that are feared."""
+    expected, feared, total = np.empty_like(likelihood), np.empty_like(likelihood), 0.0
+    for g in range(of_noise.shape[1]):
+        prior, prior_feared, learnt, calmness = of_noise[:, g]
+        of_point = 1e-200
+        for event in range(len(usual)):
+            weight = usual[event] * (calmness if is_slow[event] else 1.0) + habits[event]
+            # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts.
+            most = max(fear * fears[event] * (fear * calmness if is_slow[event] else 1.0), weight)
+            expected[event, g] = likelihood[event, g] * weight * prior
+            feared[event, g] = likelihood[event, g] * (most * prior + weight * max(prior_feared - prior, 0.0))
+            of_point += expected[event, g]
+        # The single slices tell the kinds of noise apart better than the bins do.
+        for event in range(len(usual)):
+            expected[event, g] *= learnt / of_point
+            feared[event, g] *= learnt / of_point
+            total += expected[event, g]
+    return expected / total, feared / total
+
+
+@kernel(nogil=False)
+def _binned(values: Floats, noise: Floats, trials: Floats, edges: Table) -> tuple[Floats, Floats]:
+    means, variances = np.zeros(len(edges) - 1), np.full(len(edges) - 1, np.inf)
+    for place in range(len(means)):
+        total = weighted = squares = 0.0
+        for index in range(edges[place], edges[place + 1]):
+            if np.isfinite(noise[index]):
+                total, weighted = total + trials[index], weighted + trials[index] * values[index]
+                squares += trials[index] ** 2 * noise[index]
+        if total:
+            means[place], variances[place] = weighted / total, squares / total**2
+    return means, variances
+
+
+@kernel(nogil=False)
+def _average(values: Floats, noise: Floats, smooth: Floats, weights: Floats) -> tuple[float, float]:
+    """The log of a ratio of counts, in which a slice counts by its rate too, and its variance of counting."""
+    total = shares = excess = squares = 0.0
+    for index in range(len(values)):
+        if np.isfinite(noise[index]):
+            share = weights[index] * np.exp(smooth[index])
+            total, shares = total + weights[index], shares + share
+            excess, squares = (
+                excess + share * (values[index] - smooth[index]),
+                squares + share**2 * noise[index],
+            )
+    return np.log(shares / total) + excess / shares, squares / shares**2
 
 
 class Events(NamedTuple):
@@ -211,7 +290,7 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
             shapes.append(-np.diff((1 + ages) * np.exp(1 - ages)) / np.diff(ages))
             add(weights, reach)
         rows.append((0, 0.0, *_SHAPELESS, 0, 0, 0, reach))
-    shape_of, priors, expected, feared, step_at, is_slow, kind, lengths = np.array(rows).T
+    shape_of, priors, expected, feared, step_at, is_slow, kind, lengths = np.array(rows).T.copy()
     return Events(
         np.array(shapes),
         shape_of.astype(np.intp),

@@ -69,9 +69,9 @@ def fit_share(
         stepped = model.fit(series, jumps, shapes, slice_s)
         jumps[place] = 0
         smooth = model.fit(series, jumps, shapes, slice_s)
-        peak = max(stepped.log_likelihood.max(), smooth.log_likelihood.max())
+        peak = max(stepped.log_scale, smooth.log_scale)
         with_step, without = (
-            (prior * np.exp(each.log_likelihood - peak)).sum() for each in (stepped, smooth)
+            (prior * each.likelihood).sum() * np.exp(each.log_scale - peak) for each in (stepped, smooth)
         )
         if with_step < STEP_ODDS * without:
             break

@@ -50,7 +50,8 @@ NO_UPSET = UpsetBound()
 class Upsets(NamedTuple):
     """What some slices say, for each kind of upset (a row) and each point of a grid of wander."""
 
-    log_likelihood: Floats
+    likelihood: Floats
+    log_scale: float  # Of the factor that `likelihood` lacks.
     heights: Floats
     variances: Floats  # Of the heights.
 
@@ -65,12 +66,11 @@ def first_kind_like(time_s: float) -> int:
     return 1 + len(HEIGHTS) * int(np.abs(np.log(_DECAYS_S / time_s)).argmin())
 
 
-def fit_upsets(log_likelihood: Floats, scores: Floats, information: Floats, priors: Floats) -> Upsets:
-    """From the log likelihood without an upset, and for each kind its slope and curvature with the height.
-
-    `priors` holds the variance of each kind's height before any data.
-    """
-    narrowing = 1 + priors[:, None] * information
-    variances = priors[:, None] / narrowing
+def fit_upsets(log_likelihood: Floats, scores: Floats, information: Floats) -> Upsets:
+    """From the log likelihood without an upset, and for each shape its slope and curvature with the height."""
+    narrowing, scores = 1 + KIND_VARIANCES[:, None] * information[SHAPE_OF], scores[SHAPE_OF]
+    variances = KIND_VARIANCES[:, None] / narrowing
     heights = scores * variances
-    return Upsets(log_likelihood + (scores * heights - np.log(narrowing)) / 2, heights, variances)
+    exponents = log_likelihood + scores * heights / 2
+    peak = exponents.max()
+    return Upsets(np.exp(exponents - peak) / np.sqrt(narrowing), float(peak), heights, variances)

@@ -14,10 +14,18 @@ from scipy.special import ndtr
 
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.jet.upset import KIND_VARIANCES, SHAPE_OF, Upsets, fit_upsets
+from beamloop.verdicts.jet.filters import (
+    DRIFT_TIME_S,
+    TIME,
+    WALK,
+    WANDER,
+    Filtered,
+    run_filters,
+    slice_average,
+)
+from beamloop.verdicts.jet.upset import Upsets, fit_upsets
 from beamloop.verdicts.mixture import Floats
 
-DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
 # Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.
 LONGEST_WALK_S = 90.0
 SPREAD = 0.04  # The chance that the drift, or the wander, moves to each neighbouring size between two epochs.
@@ -26,10 +34,6 @@ SLOW_WANDER_S, BOTH_SLOW_WEIGHT = 2.0, 0.05
 STRONG_DRIFT = 0.2  # No stay tells a drift or a slow wander of this size from a slow upset.
 # An average near a move gives a slice less weight the further it lies from the move, on one of these time scales.
 BANDWIDTHS_S = 0.15 * 1.6 ** np.arange(16)
-
-# The rows of a grid's points: the wander's variance and the index of its time, and the drift's walk and variance.
-_WANDER, _TIME, _WALK, _DRIFT = range(4)
-_FORGOTTEN = 10.0  # After so many correlation times nothing is left of a wander.
 
 
 class Series(NamedTuple):
@@ -45,17 +49,6 @@ def mean_of(series: Series, first: int = 0, end: int | None = None) -> tuple[flo
     if not (total := float(weights.sum())):
         return 0.0, np.inf
     return float(weights.dot(series.values[first:end])) / total, 1 / total
-
-
-class Filtered(NamedTuple):
-    """What the filters make of a series. The last axis of each array is that of the grid's points."""
-
-    log_likelihood: Floats
-    level: Floats  # The constant plus the drift, at the end of the series.
-    variance: Floats  # Of that level.
-    scores: Floats  # For each shape: the slope of the log likelihood with its height,
-    information: Floats  # the curvature,
-    shape_levels: Floats  # and the level that a height of 1 would leave.
 
 
 def _spread(axis: dict[float, float]) -> Floats:
@@ -123,14 +116,14 @@ class WanderModel:
     def fit(self, series: Series, jumps: Floats, shapes: Floats, slice_s: float) -> Upsets:
         """`jumps` is the variance of a step just before each slice, and is mostly zero. `shapes` are of upsets."""
         widths_s = np.full(len(jumps), slice_s)
-        fit = Filtered(*_filtered(*series, jumps, widths_s, shapes, self._points, self._times_s))
-        return fit_upsets(fit.log_likelihood, fit.scores[SHAPE_OF], fit.information[SHAPE_OF], KIND_VARIANCES)
+        fit = Filtered(*run_filters(*series, jumps, widths_s, shapes, self._points, self._times_s))
+        return fit_upsets(fit.log_likelihood, fit.scores, fit.information)
 
     def towards_the_move(self, bins: Series, widths_s: Floats, shapes: Floats, points: Table) -> Filtered:
         """Filters bins that are in order of their distance from a move, the furthest first, for these grid points."""
         values, noise, widths_s, shapes = (each[..., ::-1].copy() for each in (*bins, widths_s, shapes))
         jumps, chosen = np.zeros(len(values)), self._points.take(points, axis=1)
-        return Filtered(*_filtered(values, noise, jumps, widths_s, shapes, chosen, self._times_s))
+        return Filtered(*run_filters(values, noise, jumps, widths_s, shapes, chosen, self._times_s))
 
     def fading(self, belief: Floats, trials: Floats, noise: float, slice_s: float) -> tuple[Floats, float]:
         """The factors by which slices should count towards the level at a move, and the least variance within reach.
@@ -170,7 +163,7 @@ def effective_count(weights: Floats) -> float:
 def _of_each_point(points: Floats, shares: Floats, walked_s: float) -> Floats:
     variances = np.empty(points.shape[1])
     for g in range(len(variances)):
-        variances[g] = points[_WANDER, g] * shares[int(points[_TIME, g])] + points[_WALK, g] * walked_s
+        variances[g] = points[WANDER, g] * shares[int(points[TIME, g])] + points[WALK, g] * walked_s
     return variances
 
 
@@ -178,7 +171,7 @@ def _of_each_point(points: Floats, shares: Floats, walked_s: float) -> Floats:
 def _variances_of_mean(weights: Floats, points: Floats, times_s: Floats, slice_s: float) -> Floats:
     n, decay = max(effective_count(weights), 1.0), np.exp(-slice_s / times_s)
     shares = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
-    gain, white = _slice_average(times_s, slice_s)
+    gain, white = slice_average(times_s, slice_s)
     return _of_each_point(points, gain * shares + white / n, 0.0)
 
 
@@ -188,8 +181,8 @@ def _fading(
 ) -> tuple[Floats, float]:
     wander, walk = np.zeros(len(times_s)), 0.0
     for g in range(len(belief)):
-        wander[int(points[_TIME, g])] += belief[g] * points[_WANDER, g]
-        walk += belief[g] * points[_WALK, g]
+        wander[int(points[TIME, g])] += belief[g] * points[WANDER, g]
+        walk += belief[g] * points[WALK, g]
     decay = np.exp(-slice_s / _best_bandwidth(trials, noise, wander, times_s, walk, slice_s))
     factors, factor, has_begun = np.empty(len(trials)), 1.0, False
     for index in range(len(trials)):
@@ -198,18 +191,6 @@ def _fading(
     # With slices like these for as long as it takes, this is what the best linear filter achieves.
     roughness = noise * len(trials) * slice_s / trials.sum() + 2 * (wander * times_s).sum()
     return factors, float(np.sqrt(walk * roughness))
-
-
-@kernel(nogil=False)
-def _slice_average(times_s: Floats, slice_s: float) -> tuple[Floats, Floats]:
-    """A slice averages the wander over its length, and so varies less from its neighbour than an instant does.
-
-    The averages are like instants of wander with `gain` times the variance, plus white noise of the negative variance
-    `white`. At high hit rates a filter that ignores this takes the wander for slower than it is, or for drift.
-    """
-    x = slice_s / times_s
-    gain = (np.sinh(np.minimum(x, _FORGOTTEN) / 2) / (x / 2)) ** 2
-    return gain, 2 * (x + np.expm1(-x)) / x**2 - gain
 
 
 @kernel(nogil=False)
@@ -223,7 +204,7 @@ def _noise_shares(weights: Floats, times_s: Floats, slice_s: float) -> tuple[Flo
             nearer[k] = decay[k] * (nearer[k] + weight)
         walked_s += (beyond - weight / 2) ** 2 * slice_s
         beyond -= weight
-    gain, white = _slice_average(times_s, slice_s)
+    gain, white = slice_average(times_s, slice_s)
     return gain * shares + white * np.sum(weights * weights), walked_s
 
 
@@ -245,99 +226,3 @@ def _best_bandwidth(
             break
         best_s, least = bandwidth_s, variance
     return float(best_s)
-
-
-@kernel(fastmath={"contract", "reassoc", "arcp"})
-def _filtered(
-    values: Floats,
-    noise: Floats,
-    jumps: Floats,
-    widths_s: Floats,
-    shapes: Floats,
-    points: Floats,
-    times_s: Floats,
-) -> tuple[Floats, Floats, Floats, Floats, Floats, Floats]:
-    """One Kalman filter for each grid point. Its state is the constant c, the drift d and the wander w.
-
-    Each value is a mean over its width. Each shape goes through the same filters as the values. The results are the
-    fields of `Filtered`.
-    """
-    wander, drift, size = points[_WANDER].copy(), points[_DRIFT].copy(), points.shape[1]
-    c, d, w, misfit, product = np.zeros(size), np.zeros(size), np.zeros(size), np.zeros(size), np.ones(size)
-    cc, dd, ww = np.full(size, 100.0), drift.copy(), wander.copy()
-    cd, cw, dw = np.zeros(size), np.zeros(size), np.zeros(size)
-    gains_c, gains_d, gains_w = np.empty(size), np.empty(size), np.empty(size)
-    inverses, surprises = np.empty(size), np.empty(size)
-    of_shapes = np.zeros((len(shapes), 5, size))  # Each one's c, d and w, its score and its information.
-    loading, white, decay, slow = np.empty(size), np.empty(size), np.empty(size), 1.0
-    widths, log_counting = (0.0, 0.0), 0.0
-    for step in range(len(values)):
-        value, counting, jump = values[step], min(noise[step], 1e30), jumps[step]
-        own_and_next = widths_s[step], widths_s[step + 1] if step + 1 < len(values) else 0.0
-        if own_and_next != widths:
-            widths, slow = own_and_next, np.exp(-(own_and_next[0] + own_and_next[1]) / 2 / DRIFT_TIME_S)
-            _set_widths(widths[0], widths[1], points, times_s, loading, white, decay)
-        for g in range(size):
-            with_c = cc[g] + jump + cd[g] + loading[g] * cw[g]
-            with_d = cd[g] + dd[g] + loading[g] * dw[g]
-            with_w = cw[g] + dw[g] + loading[g] * ww[g]
-            inverse = 1.0 / (with_c + with_d + loading[g] * with_w + counting + white[g])
-            surprise = value - c[g] - d[g] - loading[g] * w[g]
-            gain_c, gain_d, gain_w = with_c * inverse, with_d * inverse, with_w * inverse
-            misfit[g] += surprise * surprise * inverse
-            product[g] *= counting * inverse
-            gains_c[g], gains_d[g], gains_w[g] = gain_c, gain_d, gain_w
-            inverses[g], surprises[g] = inverse, surprise
-            c[g] += gain_c * surprise
-            d[g] = slow * (d[g] + gain_d * surprise)
-            w[g] = decay[g] * (w[g] + gain_w * surprise)
-            cc[g] += jump - gain_c * with_c
-            cd[g] = slow * (cd[g] - gain_c * with_d)
-            cw[g] = decay[g] * (cw[g] - gain_c * with_w)
-            dw[g] = slow * decay[g] * (dw[g] - gain_d * with_w)
-            dd[g] = drift[g] + slow * slow * (dd[g] - gain_d * with_d - drift[g])
-            ww[g] = wander[g] + decay[g] * decay[g] * (ww[g] - gain_w * with_w - wander[g])
-        for shape in range(len(shapes)):
-            height, own = shapes[shape, step], of_shapes[shape]
-            own_c, own_d, own_w, score, information = own[0], own[1], own[2], own[3], own[4]
-            for g in range(size):
-                news = height - own_c[g] - own_d[g] - loading[g] * own_w[g]
-                score[g] += news * inverses[g] * surprises[g]
-                information[g] += news * inverses[g] * news
-                own_c[g] += gains_c[g] * news
-                own_d[g] = slow * (own_d[g] + gains_d[g] * news)
-                own_w[g] = decay[g] * (own_w[g] + gains_w[g] * news)
-        log_counting += np.log(counting)
-        # Logarithms cost more than all the rest, so they are taken of products that are too short to underflow.
-        if step % 32 == 31 or step == len(values) - 1:
-            for g in range(size):
-                misfit[g] -= np.log(product[g])
-                product[g] = 1.0
-    return (
-        -0.5 * (misfit + log_counting),
-        c + d,
-        cc + 2 * cd + dd,
-        of_shapes[:, 3].copy(),
-        of_shapes[:, 4].copy(),
-        of_shapes[:, 0] + of_shapes[:, 1],
-    )
-
-
-@kernel(nogil=False)
-def _set_widths(
-    width_s: float,
-    next_s: float,
-    points: Floats,
-    times_s: Floats,
-    loading: Floats,
-    white: Floats,
-    decay: Floats,
-) -> None:
-    """For each grid point: the share of the wander in a mean, its white noise, and the decay to the next mean."""
-    gains, whites = _slice_average(times_s, width_s)
-    apart = np.minimum(width_s / times_s, _FORGOTTEN) + np.minimum(next_s / times_s, _FORGOTTEN)
-    loadings, decays = np.sqrt(gains), np.exp(-apart / 2)
-    for g in range(len(loading)):
-        time = int(points[_TIME, g])
-        loading[g], decay[g] = loadings[time], decays[time]
-        white[g] = points[_WANDER, g] * whites[time] - points[_WALK, g] * width_s / 6
