@@ -112,9 +112,10 @@ class SingleCopies:
         """None if two nodes do not take them in time."""
         rows = np.concatenate([table.rows for table in tables], dtype=ROW)
         peaks = np.concatenate([table.details for table in tables])
+        records = Records(Kind.ROWS, run, rows, peaks, values=b"".join(table.values for table in tables))
         with suppress(BeamloopError, TimeoutError):
             async with asyncio.timeout(within_s):
-                return await self._edge_log.save(Records(Kind.ROWS, run, rows, peaks), within_s / 2)
+                return await self._edge_log.save(records, within_s / 2)
         return None
 
     async def run(self) -> NoReturn:

@@ -34,6 +34,7 @@ class StrandedRows:
                     if loop.time() > end:
                         return new
                     whole = await edge_log.fetch(batch, holders=[held.name])
-                    new.add(await edge_log.save(Records(Kind.ROWS, whole.run, whole.rows, whole.details)))
+                    rows = Records(Kind.ROWS, whole.run, whole.rows, whole.details, values=whole.values)
+                    new.add(await edge_log.save(rows))
                     self.replaced.add(batch)
         return new
