@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import threading
 from contextlib import closing
 from functools import cache
 from pathlib import Path
@@ -247,6 +248,26 @@ def test_the_old_reference_answers_while_all_is_merged_again_in_steps(tmp_path, 
                 answers.append(figures.integrated)
             assert figures.integrated == count and figures.quality == at_once(some, sample.cell)
     assert answers == sorted(answers) and answers[0] < 790 and answers[-1] == 820
+
+
+def test_frames_go_on_being_merged_while_a_new_reference_is_made(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.science.merging.seed_choice.SEED_FRAMES", 100)
+    monkeypatch.setattr("beamloop.refine.quality.running_merge.MOST_WAITING_FRAMES", 50)
+    stills, may_end = (sample := Sample("P4")).stills(390)[0], threading.Event()
+    with closing(RunningMerge(tmp_path)) as merge:
+        give(merge, stills.take(np.arange(150)))
+        merge.figures(sample.cell.text(), QUESTION)
+        monkeypatch.setattr(
+            "beamloop.refine.quality.running_merge.reference_from",
+            lambda *arguments: may_end.wait(30) and reference_from(*arguments),
+        )
+        for count in 250, 390:
+            give(merge, stills.take(np.arange(count)))
+            figures = merge.figures(sample.cell.text(), QUESTION)
+            assert (figures.integrated, figures.is_settled) == (count, False)
+        may_end.set()
+        figures = merge.figures(sample.cell.text(), QUESTION)
+    assert figures.is_settled and figures.quality == at_once(stills, sample.cell)
 
 
 def test_the_crystals_that_a_weak_signal_is_said_to_need_about_do():
