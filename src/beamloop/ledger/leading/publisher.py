@@ -81,6 +81,7 @@ class Publisher:
         experiment: str,
     ) -> None:
         self._experiment = experiment
+        self._has_jet = ledger_state.instrument.delivery == "jet"
         self._ledger_state = ledger_state
         self._join = ledger_state.join
         self._judge = ledger_state.judge
@@ -239,7 +240,7 @@ class Publisher:
             new,
             state="closed",
             tags=tag_results.counted(epoch_entries, tags),
-            warnings=warnings_of(epoch_entries),
+            warnings=warnings_of(epoch_entries, has_jet=self._has_jet),
         )
         new = result_above(new, old)
         self._high_water.raise_result(replace(new, version=self._high_water.version + 1))
@@ -444,7 +445,9 @@ class Publisher:
             hutch=hutch,
             indexer="hutch" if stands_in else verdict.indexer,
             verdict=verdict,
-            jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
+            jet_steps=tuple(
+                replace(step, unix_s=clock_time(step.frame)) for step in jet_steps if self._has_jet
+            ),
             leap=epoch_entries.sparse,
             cell=self._join.reader.unit_cell_of(epoch),
             geometry=reindexing.geometry_shown(epoch),
@@ -464,9 +467,9 @@ class Publisher:
         They take a pass over the whole epoch, so a long open one gets them once a window.
         """
         if epoch_entries.epoch.end_frame is not None or len(epoch_entries.notes) < LONG_EPOCH_WINDOWS:
-            return warnings_of(epoch_entries)
+            return warnings_of(epoch_entries, has_jet=self._has_jet)
         if self._warned[0] != (key := (epoch_entries.epoch, len(epoch_entries.notes))):
-            self._warned = key, warnings_of(epoch_entries)
+            self._warned = key, warnings_of(epoch_entries, has_jet=self._has_jet)
         return self._warned[1]
 
     def _windows(self, epoch_entries: EpochEntries, page: int) -> list[Window]:

@@ -48,12 +48,12 @@ _PASSED = {
 }
 
 
-def warnings_of(epoch_entries: EpochEntries) -> tuple[str, ...]:
+def warnings_of(epoch_entries: EpochEntries, *, has_jet: bool = True) -> tuple[str, ...]:
     return (
         *_on_pixels(epoch_entries),
         *epoch_entries.epoch.warnings,
         *near_miss_warnings(epoch_entries.near_misses, epoch_entries.totals["hits"]),
-        *_on_screening(epoch_entries),
+        *_on_screening(epoch_entries, has_jet),
         *epoch_entries.findings.energies.warnings(epoch_entries.epoch),
         *_on_counts(epoch_entries),
         *_on_coverage(epoch_entries),
@@ -119,7 +119,7 @@ def _on_pixels(epoch_entries: EpochEntries) -> Iterator[str]:
         )
 
 
-def _on_screening(epoch_entries: EpochEntries) -> Iterator[str]:
+def _on_screening(epoch_entries: EpochEntries, has_jet: bool) -> Iterator[str]:
     """A fault that began a moment ago is a small share of a long epoch, so the last seconds are judged too."""
     seen = np.flatnonzero(epoch_entries.notes["marked"][:, FINDINGS_SHIFT:].any(axis=0))
     totals = epoch_entries.totals
@@ -133,6 +133,8 @@ def _on_screening(epoch_entries: EpochEntries) -> Iterator[str]:
             "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
         )
     for finding in [Finding(1 << bit) for bit in seen.tolist()]:
+        if finding == Finding.NO_JET and not has_jet:  # A chip has empty parts.
+            continue
         if knows_its_setting(epoch_entries) or finding not in _NEED_THE_DISTANCE:
             yield from _on_finding(epoch_entries, finding)
 

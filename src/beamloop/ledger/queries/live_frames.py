@@ -128,7 +128,12 @@ class LiveFrames:
         newest = frames[np.searchsorted(frames["frame"], last - rate_hz, "right") :]
         false_peaks = (epoch.setup or self._detector).false_peaks
         state, words = diagnose(
-            lit, newest, min_peaks, false_peaks, sees_ring=reader.sees_solvent_ring(epoch)
+            lit,
+            newest,
+            min_peaks,
+            false_peaks,
+            sees_ring=reader.sees_solvent_ring(epoch),
+            has_jet=self._ledger_state.instrument.delivery == "jet",
         )
         if epoch.kind != "steady":
             words = f"Before the setting had settled: {words}"

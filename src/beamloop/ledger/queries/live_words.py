@@ -13,7 +13,7 @@ NEAR_MISSES_A_HIT = 10  # Every sample has some weak patterns.
 
 
 def diagnose(
-    recent: Table, newest: Table, min_peaks: int, false_peaks: float, *, sees_ring: bool
+    recent: Table, newest: Table, min_peaks: int, false_peaks: float, *, sees_ring: bool, has_jet: bool = True
 ) -> tuple[State, str]:
     """The state and its sentences. `recent` has the last seconds' rows with beam, and `newest` all of the last one.
 
@@ -22,7 +22,7 @@ def diagnose(
     lit = newest[~(newest["monitor"] <= 0)]
     if len(lit) <= (1 - MOST) * len(newest):
         return "no_beam", "No beam: the monitor reads zero. The shutter is closed, or the source is down."
-    if not (lit["n_found"] >= min_peaks).any() and (fault := _fault(lit, sees_ring)):
+    if not (lit["n_found"] >= min_peaks).any() and (fault := _fault(lit, sees_ring and has_jet)):
         return fault
     found = recent["n_found"]
     hits, of = int((found >= min_peaks).sum()), f"of the last {len(recent):,} frames with beam"
