@@ -174,13 +174,16 @@ def test_a_blob_does_not_depend_on_the_frames_before_it():
     assert stored(frames) == stored(frames[::-1])[::-1]
 
 
-def test_a_sample_of_quotients_in_float32_is_right_or_one_short_for_every_frequency():
+def test_a_sample_of_quotients_in_float32_is_right_or_one_over_for_every_frequency():
     """The estimate never falls as the state rises, so the first and last state of each quotient bound it."""
-    quotients = np.r_[:2048, 2048 : 2**19 - 2048 : 251, 2**19 - 2048 : 2**19]
+    quotients, rounder = np.r_[:2048, 2048 : 2**19 - 2048 : 251, 2**19 - 2048 : 2**19], np.float32(2**23)
     for frequency in range(1, rans.TOTAL + 1):
-        states = quotients * frequency + np.array([[0], [frequency - 1]])
-        estimate = (states.astype(np.float32) * (rans._SHORT / np.float32(frequency))).astype(int)
-        assert ((estimate == quotients) | (estimate == quotients - 1)).all()
+        states = (quotients * frequency + np.array([[0], [frequency - 1]])).astype(np.float32)
+        reciprocal = 1 / np.float32(frequency)
+        # By division, by multiplication, and by a multiplication that is fused with the sum.
+        for real in states / np.float32(frequency), states * reciprocal, states * np.float64(reciprocal):
+            estimate = (real + rounder).astype(np.float32) - rounder
+            assert ((estimate == quotients) | (estimate == quotients + 1)).all()
 
 
 def pinned_counts():

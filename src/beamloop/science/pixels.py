@@ -69,7 +69,7 @@ class Compressor:
         self._work = _Workspace(
             new_band(band_rows * shape[1]),
             band_rows,
-            tiles.new_encoder(shape, band_rows),
+            tiles.new_encoder(shape),
             new_hidden(module_map.size),
             np.empty(
                 _PACK_BYTES + tiles.most_bytes(shape) + hidden.MOST_BYTES_A_PIXEL * module_map.size, np.uint8

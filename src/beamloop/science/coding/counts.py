@@ -14,20 +14,30 @@ from beamloop.science.compile.simd import (
     aligned_zeros,
     as_words,
     bits,
+    filled_words,
     larger,
+    load,
     load_narrowed,
     load_words,
     lowest_bit,
     magnitude,
     multiply_high,
-    outside,
     places,
     prefetch,
     rounded,
     store,
+    total,
     where,
 )
-from beamloop.science.compile.word_lanes import count_true, store_chosen
+from beamloop.science.compile.word_lanes import (
+    any_set,
+    excess,
+    ones_where,
+    plus,
+    store_chosen,
+    truths_of,
+    without,
+)
 from beamloop.science.formats.planes import bring
 from beamloop.science.reduction.photons import (
     Array,
@@ -49,6 +59,7 @@ MOST_CODED = 2**14 - 1
 
 _MOST_ROUGH = 253  # Photons. More would not fit 16 bits with their fraction.
 _CHUNK = 4096  # Pixels.
+_MOST_LISTED = 128  # Of a chunk. More lie together, and are then read faster in their groups.
 _NO_COUNT = 0xFFFF  # From `load_narrowed`.
 
 
@@ -67,8 +78,9 @@ class Hidden(NamedTuple):
 
     codes: Array  # int16, as in a `Band`. `MASKED_CODE` is left only where the detector gave no count.
     large: Array  # int32: one count for each `LARGE_CODE`.
-    used: Array  # How many of each it holds, and how many of `Unmasked.group_starts` have been passed.
+    used: Array  # How many of each it holds, and how many of `Unmasked.group_starts` and `listed` are passed.
     lanes: Array  # Room for the large counts of 16 pixels.
+    words: Array  # Room for the raw values of a chunk's listed pixels.
 
 
 def new_hidden(n_pixels: int) -> Hidden:
@@ -76,8 +88,9 @@ def new_hidden(n_pixels: int) -> Hidden:
     return Hidden(
         np.empty(n_pixels + WORDS, np.int16),
         np.empty(n_pixels, np.int32),
-        np.zeros(3, np.int64),
+        np.zeros(4, np.int64),
         aligned_zeros((WIDTH,), np.float32),
+        aligned_zeros((_MOST_LISTED,), np.uint16),
     )
 
 
@@ -122,28 +135,15 @@ def count_photons(
     rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
     narrowed_until = n_pixels & -WORDS if usual and _are_counts(frame, conversion, rough) else 0
     codes, large, unsure_at = band
-    pedestals, gains, shift, gain_step, gain_origin = (
-        rough.pedestal,
-        rough.gain,
-        rough.shift,
-        rough.gain_step,
-        rough.gain_origin,
-    )
+    bounds = lowest, span, (most + 1) * one - 1, 2 * doubt
     for first in range(start, stop, _CHUNK):
-        end, moved, n_unsure = min(first + _CHUNK, stop), bring(frame.planes, first, _CHUNK) - first, 0
+        end, moved = min(first + _CHUNK, stop), bring(frame.planes, first, _CHUNK) - first
         rough_end = max(min(end, rough_until), first)
-        for pixel in range(first, rough_end, WORDS):
-            value = load_words(frame.words, pixel + moved)
-            pedestal, gain = load_words(pedestals, pixel), load_words(gains, pixel)
-            adu = value - origin - pedestal * step
-            photons = multiply_high(adu << shift, gain * gain_step + gain_origin) + lift
-            counts = photons >> FRACTION_BITS
-            unsure = outside(value, lowest, span) | above(counts, most) | ((photons & one - 1) < 2 * doubt)
-            store(codes, pixel - start, where(pedestal != 0, counts, MASKED_CODE))
-            if bits((unsure & (pedestal != 0)) | (gain == 0)):
-                prefetch_constants(conversion, pixel)
-                prefetch_constants(conversion, pixel + WIDTH)
-                unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
+        words = frame.words[first + moved : rough_end + moved]
+        n_unsure = _count_roughly(words, rough, first, bounds, lift, codes[first - start :], unsure_at)
+        for pixel in unsure_at[:n_unsure]:
+            prefetch_constants(conversion, pixel)
+            prefetch_constants(conversion, pixel + WIDTH)
         if first < narrowed_until:
             rough_end = min(end, narrowed_until)
             n_unsure = _narrow(frame.wide[first + moved :], conversion, rough, start, first, rough_end, band)
@@ -153,8 +153,43 @@ def count_photons(
             low = _exact(frame, conversion, pixel, large, pixel - start)
             high = _exact(frame, conversion, pixel + WIDTH, large, pixel + WIDTH - start)
             store(codes, pixel - start, as_words(low, high))
-        if unmasked.differs:  # It is done for each chunk, since a frame in planes has only one at hand.
+        # It is done for each chunk, since a frame in planes has only one at hand.
+        if unmasked.differs and not _add_listed(unmasked, band, start, first, end, hidden):
             _add_hidden(unmasked, band, start, first, end, hidden)
+
+
+@step(forceinline=True)
+def _count_roughly(
+    words: Array,
+    rough: Rough,
+    first: int,
+    bounds: tuple[int, int, int, int],
+    lift: int,
+    codes: Array,
+    unsure_at: Array,
+) -> int:
+    """Fill in the codes of these words, which start at pixel `first`. Returns how many vectors it lists as unsure.
+
+    `bounds` are the lowest word, the span of words, the most photons and the least fraction that are sure.
+    """
+    lowest, span = filled_words(bounds[0]), filled_words(bounds[1])
+    most, least = filled_words(bounds[2]), filled_words(bounds[3])
+    pedestals, gains, n_unsure = rough.pedestal[first:], rough.gain[first:], 0
+    origin, step = int(rough.pedestal_origin) - bounds[0], int(rough.pedestal_step)
+    scale = 1 << max(rough.shift, 0)
+    for place in range(0, len(words), WORDS):
+        value = load_words(words, place) - lowest
+        pedestal, gain = load_words(pedestals, place), load_words(gains, place)
+        adu = (value - origin - pedestal * step) * scale
+        photons = multiply_high(adu, plus(gain * rough.gain_step, filled_words(rough.gain_origin))) + lift
+        unsure = (
+            excess(value, span) | excess(photons, most) | excess(least, photons & (1 << FRACTION_BITS) - 1)
+        )
+        masked = pedestal == 0
+        store(codes, place, where(masked, MASKED_CODE, photons >> FRACTION_BITS))
+        unsure_at[np.uint64(n_unsure)] = first + place
+        n_unsure += any_set(without(unsure, ones_where(masked)) | ones_where(gain == 0))
+    return n_unsure
 
 
 @step(forceinline=True)
@@ -206,13 +241,53 @@ def _add_hidden(unmasked: Unmasked, band: Band, start: int, first: int, end: int
             while unmasked.group_starts[group] < pixel:
                 group += 1
             codes = _coded(unmasked_photons(unmasked, pixel, group, masked), hidden.lanes, 0)
-            store_chosen(hidden.codes, n_codes, as_words(codes, codes), masked)
-            n_codes += count_true(masked)
-            large = masked & bits(codes == LARGE_CODE)
-            while large:
-                hidden.large[n_large] = hidden.lanes[lowest_bit(large)]
-                n_large, large = n_large + 1, large & large - 1
+            n_codes += store_chosen(hidden.codes, n_codes, as_words(codes, codes), truths_of(masked))
+            n_large = _add_large(masked & bits(codes == LARGE_CODE), hidden, n_large)
     hidden.used[0], hidden.used[1], hidden.used[2] = n_codes, n_large, group
+
+
+@step(forceinline=True)
+def _add_listed(unmasked: Unmasked, band: Band, start: int, first: int, end: int, hidden: Hidden) -> bool:
+    """Like `_add_hidden`, if the only masked pixels are a few that always are. Those are counted side by side."""
+    listed, begin, words = unmasked.listed, hidden.used[3], unmasked.frames.words
+    stop = hidden.used[3] = _first_from(listed, begin, end)
+    if not len(words) or len(unmasked.conversion.drift.by_module) or stop - begin > _MOST_LISTED:
+        return False
+    masked = filled_words(0)
+    for pixel in range(first - start, end - start, WORDS):
+        masked = masked - ones_where(load_words(band.codes, pixel) == MASKED_CODE)
+    store(hidden.words, 0, masked)
+    if total(load(hidden.words, 0) + load(hidden.words, WIDTH)) != stop - begin:
+        return False
+    moved = bring(unmasked.frames.planes, first, _CHUNK) - first
+    for place in range(begin, stop):
+        hidden.words[np.uint64(place - begin)] = words[np.uint64(listed[place] + moved)]
+    for place in range(begin, stop, WIDTH):
+        photons = to_photons(load(hidden.words, place - begin), unmasked.of_listed, place)
+        codes = _coded(where(places() < stop - place, photons, 0), hidden.lanes, 0)
+        store(hidden.codes, hidden.used[0] + place - begin, codes)
+        hidden.used[1] = _add_large(bits(codes == LARGE_CODE), hidden, hidden.used[1])
+    hidden.used[0] += stop - begin
+    return True
+
+
+@step(forceinline=True)
+def _first_from(pixels: Array, place: int, pixel: int) -> int:
+    """The first place from this one on that has `pixel` or a later one. The last of `pixels` is beyond the frame."""
+    while pixels[np.uint64(min(place + _MOST_LISTED, len(pixels) - 1))] < pixel:
+        place += _MOST_LISTED
+    while pixels[np.uint64(place)] < pixel:
+        place += 1
+    return place
+
+
+@step(forceinline=True)
+def _add_large(chosen: int, hidden: Hidden, n_large: int) -> int:
+    """Append these of `hidden.lanes` to the `n_large` counts, and return how many there are now."""
+    while chosen:
+        hidden.large[n_large] = hidden.lanes[lowest_bit(chosen)]
+        n_large, chosen = n_large + 1, chosen & chosen - 1
+    return n_large
 
 
 @step(forceinline=True)

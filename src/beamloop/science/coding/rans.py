@@ -4,10 +4,19 @@ Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has th
 int16, and then their high halves, so that one vector serves a row of a tile.
 """
 
-import numpy as np
-
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import Lanes, above, bits, filled_words, load_words, prefetch, store, where
+from beamloop.science.compile.simd import (
+    Lanes,
+    above,
+    bits,
+    filled_words,
+    larger,
+    load,
+    load_words,
+    prefetch,
+    store,
+    where,
+)
 from beamloop.science.compile.word_lanes import (
     FIRST_WORD,
     NEXT_WORD,
@@ -16,8 +25,8 @@ from beamloop.science.compile.word_lanes import (
     count_true,
     load_8_words,
     load_chosen,
+    nearest_quotient,
     plus,
-    scaled,
     shifted_down,
     store_chosen,
     truths_of,
@@ -31,10 +40,10 @@ BINS, NO_COUNT, ESCAPE, SYMBOLS = 14, 14, 15, 16  # Symbols under `BINS` are bin
 PRECISION = 12
 TOTAL = 1 << PRECISION
 LOWEST_STATE = 1 << 15
-# The places in `entries`: each symbol's frequency and start, and then the encoder's or the decoder's own tables.
-_FREQUENCY, _START, _FACTOR_LOW, _FACTOR_HIGH, _TREE, ENTRIES = (SYMBOLS * it for it in (0, 1, 2, 3, 2, 5))
-# Three roundings to float32 cannot undo this, and a quotient under 2 ** 19 loses less than 1 by all four.
-_SHORT = np.float32(1 - 2.0**-21)
+STATES = 256  # That the encoder uses. With 128 the processor waits for their results. Each takes three bytes.
+PUT_NO_COUNT = 15  # The encoder's own number for `NO_COUNT`. That for `ESCAPE` is the number of bins in use.
+# The places in `entries`: each symbol's frequency and start, and then the decoder's own table.
+_FREQUENCY, _START, _TREE, ENTRIES = (SYMBOLS * it for it in (0, 1, 2, 4))
 
 
 @step(forceinline=True)
@@ -49,12 +58,16 @@ def _prepare(frequencies: Array, has_mask: bool, entries: Array) -> None:
 
 
 @step()
-def prepare_to_put(frequencies: Array, has_mask: bool, entries: Array) -> None:
-    """With the halves of the float32 that divides by each frequency."""
+def prepare_to_put(frequencies: Array, has_mask: bool, entries: Array) -> int:
+    """For the encoder's own numbers of symbols. Returns how many bins are in use."""
     _prepare(frequencies, has_mask, entries)
-    for symbol in range(SYMBOLS):
-        factor = np.float32(_SHORT / np.float32(max(entries[_FREQUENCY + symbol], 1))).view(np.int32)
-        entries[_FACTOR_LOW + symbol], entries[_FACTOR_HIGH + symbol] = factor, factor >> 16
+    n_bins = 1
+    while n_bins < BINS and frequencies[n_bins]:
+        n_bins += 1
+    for first in _FREQUENCY, _START:
+        escape, no_count = entries[first + ESCAPE], entries[first + NO_COUNT]
+        entries[first + n_bins], entries[first + PUT_NO_COUNT] = escape, no_count
+    return n_bins
 
 
 @step()
@@ -79,11 +92,9 @@ def _store(states: Array, place: int, high: Lanes, low: Lanes) -> None:
 
 
 @step(forceinline=True)
-def _drained(high: Lanes, low: Lanes, fits: Lanes, data: Array, at: int) -> tuple[Lanes, Lanes, int]:
+def _drained(high: Lanes, low: Lanes, full: Lanes, data: Array, at: int) -> tuple[Lanes, Lanes, int]:
     """States that would not fit after their next step give their low halves to `data`."""
-    full = bits(fits) ^ 0xFFFFFFFF
-    store_chosen(data, at, low, full)
-    return where(fits, high, 0), where(fits, low, high), at + 2 * count_true(full)
+    return where(full, 0, high), where(full, high, low), at + 2 * store_chosen(data, at, low, full)
 
 
 @step(forceinline=True)
@@ -91,7 +102,7 @@ def _refilled(high: Lanes, low: Lanes, data: Array, at: int) -> tuple[Lanes, Lan
     """Damage can make `at` negative, for good. No read begins before `data`."""
     short = (high | low & -LOWEST_STATE) == 0
     at -= 2 * count_true(bits(short))
-    return where(short, low, high), where(short, load_chosen(data, max(at, 0), bits(short)), low), at
+    return where(short, low, high), where(short, load_chosen(data, max(at, 0), short), low), at
 
 
 @step(forceinline=True)
@@ -106,48 +117,43 @@ def put_symbols(
 ) -> int:
     """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
     frequencies, starts = load_words(entries, _FREQUENCY), load_words(entries, _START)
-    factors_high, factors_low = load_words(entries, _FACTOR_HIGH), load_words(entries, _FACTOR_LOW)
-    (first_array, second_array, third_array), n_states = upcoming, len(states) // 2
-    # A step waits long for its own results. Short loops let the processor overlap more steps than one long one.
-    for first in range(0, TILE, n_states):
-        for place in range(0, n_states, SIDE):
-            prefetch(first_array, pixel + first + place)
-            prefetch(second_array, pixel + first + place)
-            prefetch(third_array, pixel + first + place)
-            frequency = among_16_words(frequencies, load_words(symbols, first + place))
-            high, low = _load(states, place)
-            high, low, at = _drained(high, low, frequency > high >> 3, data, at)
-            _store(states, place, high, low)
-        for place in range(0, n_states, SIDE):
-            symbol, (high, low) = load_words(symbols, first + place), _load(states, place)
-            frequency, start = among_16_words(frequencies, symbol), among_16_words(starts, symbol)
-            factor_high, factor_low = (
-                among_16_words(factors_high, symbol),
-                among_16_words(factors_low, symbol),
-            )
-            quotient = scaled(high, low, factor_high, factor_low, 0)  # Right, or one short.
-            high, rest = (
-                scaled(high, low, factor_high, factor_low, 16 - PRECISION),
-                low - quotient * frequency,
-            )
-            rest = plus(plus(rest, start), where(frequency > rest, 0, TOTAL - frequency))
-            low = plus(quotient << PRECISION, rest)
-            _store(states, place, high - where(above(rest, low), filled_words(-1), 0), low)
+    tables = frequencies, starts, 1 / larger(load(entries, _FREQUENCY), 1)
+    for place in range(0, TILE, 2 * SIDE):
+        prefetch(upcoming[0], pixel + place)
+        prefetch(upcoming[1], pixel + place)
+        at = _put_row(load_words(symbols, place), tables, states, place % STATES, data, at)
+        prefetch(upcoming[0], pixel + place + SIDE)
+        prefetch(upcoming[2], pixel + place)
+        at = _put_row(load_words(symbols, place + SIDE), tables, states, place % STATES + SIDE, data, at)
+    return at
+
+
+@step(forceinline=True)
+def _put_row(
+    symbol: Lanes, tables: tuple[Lanes, Lanes, Lanes], states: Array, place: int, data: Array, at: int
+) -> int:
+    frequency, start = among_16_words(tables[0], symbol), among_16_words(tables[1], symbol)
+    high, low = load_words(states, STATES + place), load_words(states, place)
+    high, low, at = _drained(high, low, high >> 3 >= frequency, data, at)
+    high, quotient = nearest_quotient(high, low, frequency, symbol, tables[2])
+    rest, low = low - quotient * frequency, quotient << PRECISION
+    too_high = rest >> 15  # Then the quotient falls by one, which may borrow from the high half.
+    store(states, STATES + place, plus(high, where(low == 0, too_high, 0)))
+    store(states, place, plus(plus(low, start), plus(rest, too_high & frequency - TOTAL)))
     return at
 
 
 @step(forceinline=True)
 def put_low_bits(
-    codes: Array, symbols: Array, base: int, shift: int, states: Array, data: Array, at: int
+    codes: Array, symbols: Array, n_bins: int, base: int, shift: int, states: Array, data: Array, at: int
 ) -> int:
     """Those of the counts that lie in a bin. Returns the new end of `data`."""
-    last = len(states) // 2 - 1
     for place in range(0, TILE, SIDE):
-        binned, (high, low) = load_words(symbols, place) < BINS, _load(states, place & last)
-        high, low, at = _drained(high, low, where(binned, high, 0) < 1 << 15 - shift, data, at)
+        binned, (high, low) = load_words(symbols, place) < n_bins, _load(states, place % STATES)
+        high, low, at = _drained(high, low, where(binned, high, 0) >= 1 << 15 - shift, data, at)
         high = where(binned, high << shift | shifted_down(low, 16 - shift), high)
         low = where(binned, low << shift | load_words(codes, place) - base & (1 << shift) - 1, low)
-        _store(states, place & last, high, low)
+        _store(states, place % STATES, high, low)
     return at
 
 

@@ -12,7 +12,7 @@ import numpy as np
 from beamloop.science.coding.counts import MASKED_CODE, MOST_CODED
 from beamloop.science.coding.rans import BINS, ESCAPE, NO_COUNT, SIDE, SYMBOLS, TILE, TOTAL
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, bits, filled, larger, load, load_words, total, where
+from beamloop.science.compile.simd import WIDTH, filled, larger, load, total, where
 from beamloop.science.reduction.photons import Array
 
 BASE, SHIFT, FREQUENCIES, TABLE = 0, 1, 2, 2 + SYMBOLS  # The places in a table, and its length.
@@ -82,7 +82,7 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
         levels.due[level] = 0
         histogram.fill(0)
     levels.n_tiles[level] += 1
-    overall = levels.overall
+    overall, fours = levels.overall, tile.view(np.uint64)
     for turn in range(8 if levels.n_tiles[level] <= 16 else 1):
         first = (number + number // SIDE + turn & 1) * SIDE + (number + 4 * turn) % SIDE
         for pair in range(_SAMPLE):
@@ -95,13 +95,22 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
                     continue
                 cell = byte = np.uint64(_MASKED)
             histogram[cell] += 1
-            if (
-                not turn
-                and bits(load_words(tile, place & -SIDE) != code) >> (place % SIDE & -run) & (1 << run) - 1
-            ):
+            if not turn and _has_other(fours, (place & -run) >> 2, run >> 2, code):
                 overall[byte] += 1
-                if byte != code and code != MASKED_CODE:
+                if code & -_CELLS and code != MASKED_CODE:
                     overall[_BEYOND] += 1
+
+
+@step(forceinline=True)
+def _has_other(fours: Array, first: int, count: int, code: int) -> bool:
+    """Whether any of so many times four codes differs from this one."""
+    same, place = np.uint64(code & 0xFFFF) * np.uint64(0x0001_0001_0001_0001), np.uint64(first)
+    if (fours[place] ^ same) | (fours[place + np.uint64(1)] ^ same):
+        return True
+    while (count := count - 1) > 1:
+        if fours[place + np.uint64(count)] != same:
+            return True
+    return False
 
 
 @step()

@@ -38,11 +38,11 @@ from beamloop.errors import Corrupt
 from beamloop.science.coding.counts import LARGE_CODE, MASKED, MASKED_CODE, Band, count_at
 from beamloop.science.coding.hidden import split_off
 from beamloop.science.coding.rans import (
-    BINS,
     ENTRIES,
     ESCAPE,
     LOWEST_STATE,
     NO_COUNT,
+    PUT_NO_COUNT,
     SIDE,
     TILE,
     TOTAL,
@@ -53,6 +53,7 @@ from beamloop.science.coding.rans import (
     take_low_bits,
     take_symbols,
 )
+from beamloop.science.coding.rans import STATES as STATES
 from beamloop.science.coding.tables import (
     BASE,
     FREQUENCIES,
@@ -74,12 +75,18 @@ from beamloop.science.compile.simd import (
     load,
     load_words,
     lowest_bit,
-    outside,
     store,
     total,
     where,
 )
-from beamloop.science.compile.word_lanes import count_true, plus, store_joined
+from beamloop.science.compile.word_lanes import (
+    count_true,
+    ones_where,
+    plus,
+    shifted_down,
+    store_joined,
+    unsigned_least,
+)
 from beamloop.science.reduction.photons import Array
 
 VERSION = 2
@@ -89,10 +96,10 @@ _HASHED_BYTES = (
     32 << 10
 )  # At once. For more, xxhash gives up the GIL, and the wait for it costs more than the hash.
 NOT_SMALL = 255
-STATES = 256  # With 128 the processor waits for their results. Each takes three bytes.
 
 _MOST_BASE, _MOST_SHIFT = 24_576, 8  # So a count in a bin fits an int16.
 _LEAST_FOR_A_MASK = 32  # Masked pixels in a tile. Fewer take less room as symbols.
+_TILES_AT_ONCE = 8  # They stay in the first cache while they are sampled.
 _TABLES, _TILES, _MASKS, _ESCAPES = range(4)
 
 
@@ -106,7 +113,7 @@ class Encoder(NamedTuple):
     used: Array  # How many int32 each of those holds.
     states: Array
     levels: Levels
-    codes: Array  # A band's, tile by tile.
+    codes: Array  # Of a few tiles.
     symbols: Array  # Of one tile, as are the entries.
     entries: Array
 
@@ -120,7 +127,7 @@ def most_bytes(shape: tuple[int, int]) -> int:
     return _tiles_in(*shape) * (4 * (TABLE + 1 + SIDE) + 8 * TILE) + 1024
 
 
-def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
+def new_encoder(shape: tuple[int, int]) -> Encoder:
     n_tiles = _tiles_in(*shape)
     return Encoder(
         tables=np.empty(n_tiles * TABLE, np.int32),
@@ -130,7 +137,7 @@ def new_encoder(shape: tuple[int, int], band_rows: int) -> Encoder:
         used=np.zeros(4, np.int64),
         states=aligned_zeros((2 * STATES,), np.int16),
         levels=new_levels(),
-        codes=aligned_zeros((_tiles_in(band_rows, shape[1]), TILE), np.int16),
+        codes=aligned_zeros((_TILES_AT_ONCE, TILE), np.int16),
         symbols=aligned_zeros((TILE,), np.int16),
         entries=aligned_zeros((ENTRIES,), np.int16),
     )
@@ -163,21 +170,18 @@ def encode_band(
     """
     used, levels, across = encoder.used, encoder.levels, -(-n_columns // SIDE)
     n_tiles, tiles = -(-n_rows // SIDE) * across, encoder.tiles[used[_TILES] :]
-    for number in range(n_tiles):
-        top, left, tile = number // across * SIDE, number % across * SIDE, encoder.codes[number]
-        onwards = band.codes[top * n_columns + left :]
-        tiles[number] = _cut_tile(onwards, n_columns, n_rows - top, n_columns - left, tile, encoder.symbols)
-    for number in range(n_tiles):
-        tiles[number] += 2 * level_of(encoder.codes[number])
-    for number in range(n_tiles):
-        add_sample(
-            levels,
-            tiles[number] >> 1,
-            encoder.codes[number],
-            bool(tiles[number] & 1),
-            used[_TILES] + number,
-            run,
-        )
+    for first in range(0, n_tiles, _TILES_AT_ONCE):
+        some = tiles[first : min(first + _TILES_AT_ONCE, n_tiles)]
+        for place in range(len(some)):
+            some[place] = _cut_tile(
+                band, n_rows, n_columns, first + place, encoder.codes[place], encoder.symbols
+            )
+        for place in range(len(some)):
+            some[place] += 2 * level_of(encoder.codes[place])
+        for place in range(len(some)):
+            level, has_mask = some[place] >> 1, bool(some[place] & 1)
+            add_sample(levels, level, encoder.codes[place], has_mask, used[_TILES] + first + place, run)
+    n_bins, tile = 0, encoder.codes[0]
     for number in range(n_tiles):
         level, has_mask = tiles[number] >> 1, bool(tiles[number] & 1)
         if levels.n_tiles[level] >= levels.due[level]:
@@ -185,13 +189,26 @@ def encode_band(
             levels.table[level] = used[_TABLES] // TABLE
             used[_TABLES] += TABLE
         tiles[number] = 2 * levels.table[level] + has_mask
-        table, tile = encoder.tables[levels.table[level] * TABLE :], encoder.codes[number]
-        corner = number // across * SIDE * n_columns + number % across * SIDE
+        table = encoder.tables[levels.table[level] * TABLE :]
+        base, shift, corner = (
+            table[BASE],
+            table[SHIFT],
+            (number // across * n_columns + number % across) * SIDE,
+        )
         if not number or tiles[number] != tiles[number - 1]:
-            prepare_to_put(table[FREQUENCIES:], has_mask, encoder.entries)
-        _find_symbols(encoder, tile, table, has_mask, band, corner, n_columns)
-        if table[SHIFT]:
-            at = put_low_bits(tile, encoder.symbols, table[BASE], table[SHIFT], encoder.states, data, at)
+            n_bins = prepare_to_put(table[FREQUENCIES:], has_mask, encoder.entries)
+        codes, stride = band.codes[corner:], n_columns
+        if has_mask or shift:
+            _cut_tile(band, n_rows, n_columns, number, tile, encoder.symbols)
+            codes, stride = tile, SIDE
+        if _find_symbols(codes, stride, n_bins, base, shift, encoder.symbols):
+            _list_escapes(encoder, n_bins, band, corner, n_columns)
+        if has_mask:
+            for row in range(SIDE):
+                encoder.masks[used[_MASKS] + row] = bits(load_words(tile, row * SIDE) == MASKED_CODE)
+            used[_MASKS] += SIDE
+        if shift:
+            at = put_low_bits(tile, encoder.symbols, n_bins, base, shift, encoder.states, data, at)
         ahead = pixel + number * TILE
         at = put_symbols(encoder.symbols, encoder.entries, encoder.states, data, at, upcoming, ahead)
     used[_TILES] += n_tiles
@@ -199,49 +216,48 @@ def encode_band(
 
 
 @step(forceinline=True)
-def _cut_tile(codes: Array, stride: int, height: int, width: int, tile: Array, room: Array) -> bool:
-    """Copy a tile from its corner on, with this many rows and columns left. Returns whether it needs a mask."""
+def _cut_tile(band: Band, n_rows: int, n_columns: int, number: int, tile: Array, room: Array) -> bool:
+    """Copy the band's tile of this number. Returns whether it needs a mask, as one on the frame's edge does."""
+    top, left = divmod(number, -(-n_columns // SIDE))
+    height, width = n_rows - top * SIDE, n_columns - left * SIDE
+    codes = band.codes[(top * n_columns + left) * SIDE :]
     if height >= SIDE and width >= SIDE:
         masked = filled_words(0)  # In each column.
         for row in range(SIDE):
-            line = load_words(codes, row * stride)
+            line = load_words(codes, row * n_columns)
             store(tile, row * SIDE, line)
-            masked = masked - where(line == MASKED_CODE, filled_words(-1), 0)
+            masked = masked - ones_where(line == MASKED_CODE)
         store(room, 0, masked)
         return bool(total(load(room, 0) + load(room, WIDTH)) >= _LEAST_FOR_A_MASK)
     tile.fill(MASKED_CODE)
     for row in range(min(height, SIDE)):
         for column in range(min(width, SIDE)):
-            tile[row * SIDE + column] = codes[np.uint64(row * stride + column)]
+            tile[row * SIDE + column] = codes[np.uint64(row * n_columns + column)]
     return True
 
 
 @step(forceinline=True)
-def _find_symbols(
-    encoder: Encoder, tile: Array, table: Array, has_mask: bool, band: Band, corner: int, n_columns: int
-) -> None:
-    """It also lists the tile's mask and escapes. No symbol that will be coded has a frequency of zero."""
-    base, shift, used, n_bins = table[BASE], table[SHIFT], encoder.used, 1
-    while n_bins < BINS and table[FREQUENCIES + n_bins]:
-        n_bins += 1
-    symbols, highest = encoder.symbols, filled_words(0)
+def _find_symbols(codes: Array, stride: int, n_bins: int, base: int, shift: int, symbols: Array) -> bool:
+    """By the encoder's own numbers, none of which has a frequency of zero. Returns whether there is an escape."""
+    escape, nearest = filled_words(n_bins), filled_words(1)
     for row in range(SIDE):
-        codes = load_words(tile, row * SIDE)
-        masked, beyond = codes == MASKED_CODE, outside(codes, base, (n_bins << shift) - 1)
-        line = where(masked, NO_COUNT, where(beyond, ESCAPE, codes - base >> shift))
+        line = load_words(codes, row * stride)
+        binned = unsigned_least(shifted_down(line - base, np.int64(shift)) if shift else line - base, escape)
+        line = binned | ones_where(line == MASKED_CODE) & PUT_NO_COUNT
         store(symbols, row * SIDE, line)
-        highest = where(line > highest, line, highest)
-    for row in range(SIDE if bits(highest == ESCAPE) else 0):
-        escaped = bits(load_words(symbols, row * SIDE) == ESCAPE)
+        nearest = unsigned_least(nearest, line - escape)
+    return bool(bits(nearest == 0))
+
+
+@step(forceinline=True)
+def _list_escapes(encoder: Encoder, escape: int, band: Band, corner: int, n_columns: int) -> None:
+    for row in range(SIDE):
+        escaped = bits(load_words(encoder.symbols, row * SIDE) == escape)
         while escaped:
             count = count_at(band, corner + row * n_columns + lowest_bit(escaped))
-            encoder.escapes[used[_ESCAPES]] = count << 1 ^ count >> 63
-            used[_ESCAPES] += 1
+            encoder.escapes[encoder.used[_ESCAPES]] = count << 1 ^ count >> 63
+            encoder.used[_ESCAPES] += 1
             escaped &= escaped - 1
-    if has_mask:
-        for row in range(SIDE):
-            encoder.masks[used[_MASKS] + row] = bits(load_words(tile, row * SIDE) == MASKED_CODE)
-        used[_MASKS] += SIDE
 
 
 @step()

@@ -75,6 +75,8 @@ class Unmasked(NamedTuple):
     conversion: Conversion  # For the pixels outside those groups.
     in_groups: Conversion
     group_starts: Array  # The first pixel of each group, and then one beyond the frame.
+    of_listed: Conversion  # That of the pixels that are always masked, side by side.
+    listed: Array  # Those pixels, and then one beyond the frame.
     differs: bool  # False if the masks and limits hide nothing.
 
 
@@ -133,6 +135,7 @@ class Converter:
         self._in_groups = (starts[:, np.newaxis] + np.arange(WIDTH)).ravel()
         self._group_starts = np.append(starts, bad.size + WIDTH)
         self._group_pedestal = self.pedestal.take(self._in_groups, axis=1, mode="clip")
+        self._listed = np.append(np.flatnonzero(bad), bad.size).astype(np.int32)
         self._take_scale(self.scale, bad)
         self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
         require_enough(
@@ -144,7 +147,7 @@ class Converter:
         if calibration is not None and not calibration.per_photon:
             self._photon_ev = geometry.photon_ev or calibration.photon_energy_ev
         self._conversions: dict[np.dtype[Any], Conversion] = {}
-        self._unmasked_conversions: dict[np.dtype[Any], tuple[Conversion, Conversion, bool]] = {}
+        self._unmasked_conversions: dict[np.dtype[Any], tuple[Conversion, Conversion, Conversion, bool]] = {}
         self._zero_is_flag = (
             calibration is not None and np.mean(self.pedestal[0, ::97] > REAL_PEDESTAL_ADU) > 0.5
         )
@@ -208,11 +211,14 @@ class Converter:
             same_range = (usual.lowest, usual.highest) == (plain.lowest, plain.highest)
             differs = bool(self._group_scale.size or len(usual.bad_values) or not same_range)
             in_groups = plain._replace(pedestal=self._group_pedestal, scale=self._group_scale)
-            self._unmasked_conversions[dtype] = plain, in_groups, differs
-        plain, in_groups, differs = self._unmasked_conversions[dtype]
+            places = np.searchsorted(self._in_groups, self._listed[:-1])
+            pedestal, scale = (it.take(places, axis=1) for it in (self._group_pedestal, self._group_scale))
+            of_listed = plain._replace(pedestal=pedestal, scale=scale)
+            self._unmasked_conversions[dtype] = plain, in_groups, of_listed, differs
+        plain, in_groups, of_listed, differs = self._unmasked_conversions[dtype]
         if len(self.scale) == 1 and self.limits.uneven:  # Then `raw` is a copy with flags in place of values.
             raw, differs = as_raw(np.asarray(frames)), True
-        return Unmasked(raw, plain, in_groups, self._group_starts, differs)
+        return Unmasked(raw, plain, in_groups, self._group_starts, of_listed, self._listed, differs)
 
     def _within_limits(self, conversion: Conversion) -> Conversion:
         if len(self.scale) == 3:  # A geometry's limits are for plain values, not for words with gain bits.
@@ -353,6 +359,8 @@ def unmasked_frame(unmasked: Unmasked, number: int, own_ev: float, drift: Drift)
         for_frame(unmasked.conversion, own_ev, -np.inf, drift),
         for_frame(unmasked.in_groups, own_ev, -np.inf, without_modules),
         unmasked.group_starts,
+        for_frame(unmasked.of_listed, own_ev, -np.inf, without_modules),
+        unmasked.listed,
         unmasked.differs,
     )
 
