@@ -145,3 +145,16 @@ def test_a_hidden_pixel_is_corrected_for_its_frames_energy_and_its_own_modules_d
     fields = {"photon_ev": 10_000, "offset": 0.7, "flags": RowFlag.MODULE_DRIFT}
     (blob,) = stored([words], calibration, (rng.random(shape) < 0.2) | (panels < 0), (2, 3), drifts, **fields)
     assert np.array_equal(decompress(blob, shape, with_hidden=True), counts)
+
+
+@pytest.mark.parametrize("share", [0.001, 0.01, 0.031, 0.1])
+def test_scattered_pixels_come_back_from_under_a_mask_beside_the_detectors_own_flags(share):
+    """Stretches with no flag and few masked pixels take a shorter way."""
+    rng, shape = np.random.default_rng(3), (333, 301)
+    counts, mask = rng.poisson(2, shape), rng.random(shape) < share
+    counts[mask] = rng.choice([0, 7, 16_383, 16_384, 60_000], mask.sum())
+    frame = counts.astype(np.uint16)
+    for flagged in np.s_[::50, 17], mask & (rng.random(shape) < 0.1):
+        frame[flagged], counts[flagged] = 65535, MASKED
+    for blob in only_in(2, [frame, frame], mask=mask):
+        assert np.array_equal(decompress(blob, shape, with_hidden=True), counts)
