@@ -473,7 +473,7 @@ def _digest(
     return digest.intdigest()
 
 
-def _refuse_lines_about_data_files(geometry: Geometry, detector: DetectorConfig) -> None:
+def require_fit_for_live_frames(geometry: Geometry, detector: DetectorConfig) -> None:
     """Live frames come in no file, and nothing says whether such lines hold for them too."""
     problems = {
         f"`{'mask' if isinstance(source, MaskSource) else 'saturation_map'} = {source.dataset}` is to be found in "
@@ -507,7 +507,7 @@ def _mask_for(cluster: Cluster, shape: tuple[int, int]) -> Array:
 def reducer_for(cluster: Cluster) -> Reducer:
     """The reducer that the cluster file describes, ready to run."""
     detector, geometry = cluster.detector, geometry_for(cluster)
-    _refuse_lines_about_data_files(geometry, detector)
+    require_fit_for_live_frames(geometry, detector)
     reducer = Reducer(
         geometry,
         read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
