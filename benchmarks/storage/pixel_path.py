@@ -27,6 +27,7 @@ import tempfile
 import time
 from collections import defaultdict, deque
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -89,17 +90,17 @@ def prepare(options, machine):
 class TablesOnlyDisk(FolderDisk):
     """It leaves holes where the pixels of a segment would be."""
 
-    def append(self, name, *parts):
-        if not name.endswith(segment.SEGMENT_SUFFIX):
-            super().append(name, *parts)
-            return
-        super().append(name)
-        with (self.folder / name).open("r+b", buffering=0) as file:
-            end = file.seek(0, os.SEEK_END)
+    def commit(self, name, parts):
+        yield partial(self._write_tables, name, parts)
+
+    def _write_tables(self, name, parts):
+        """Each of the parts is a whole batch."""
+        (self.folder / name).parent.mkdir(exist_ok=True)
+        with (self.folder / name).open("ab", buffering=0) as file:
+            end = file.tell()
             for part in parts:
-                os.pwrite(file.fileno(), part[: Header.unpack(part).table_end], end)
-                end += len(part)
-            file.truncate(end)
+                file.write(part[: Header.unpack(part).table_end])
+                file.truncate(end := end + len(part))
 
 
 def run_node(cluster_file, name, options):

@@ -4,25 +4,26 @@ import asyncio
 import socket
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.model.records import BatchId
-from beamloop.net import wire
+from beamloop.net import compiled, wire
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.corruption import corruption_alarms
-from beamloop.net.transport.bulk import open_bulk
-from beamloop.net.transport.channel import Channel, TlsChannel
+from beamloop.net.transport.bulk import BulkConnection
+from beamloop.net.transport.channel import Channel, open_tls
 from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import CopyBatches
 from tests.net.test_hosts import EchoForTest, echo_router, run  # noqa: F401
 from tests.storage.site import records_for
+from tests.storage.test_committing import batch_of
 
 SO_MAX_PACING_RATE = 47
 BATCHES = [Batch.of(BatchId(5, n), [records_for(3 * n, 3)]) for n in range(2)]
@@ -63,31 +64,50 @@ def test_more_than_the_queues_hold_comes_through_in_order_and_a_closed_peer_is_n
     run(story)
 
 
-@pytest.mark.parametrize("compiled", [False, True], ids=["plain", "compiled"])
-def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, compiled):
-    loop = pytest.importorskip("beamloop.net.compiled.tls_loop", exc_type=ImportError) if compiled else None
-    monkeypatch.setattr("beamloop.net.compiled.tls", loop)
+@pytest.mark.parametrize("in_python", [False, True], ids=["compiled", "plain"])
+def test_tls_carries_large_packets_both_ways_at_once_and_notices_a_cut(tmp_path, monkeypatch, in_python):
+    compiled.load()
+    if in_python:
+        monkeypatch.setattr(compiled, "tls", None)
     make_credentials(tmp_path / "keys")
-    keys, data = Credentials(tmp_path / "keys"), memoryview(np.random.default_rng(0).bytes(20_000_001))
-    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(4) as threads:
-        near = TlsChannel(
-            socket.create_connection(listener.getsockname()), keys.dialling_tls, listening=False
-        )
-        far = TlsChannel(listener.accept()[0], keys.listening_tls, listening=True)
-        with near.socket, far.socket:
-            list(threads.map(TlsChannel.open, (near, far)))
-            got = [bytearray(len(data)), bytearray(len(data))]
-            work = [
-                threads.submit(end.send, [data[:5], data[5:70_000], data[70_000:]]) for end in (near, far)
-            ]
-            work += [
-                threads.submit(end.fill, memoryview(it)) for end, it in zip((near, far), got, strict=True)
-            ]
-            assert [it.result() for it in work] and got == [data, data]
-            near.send([data[:100]])
-            socket.socket.shutdown(near.socket, socket.SHUT_RDWR)
-            with pytest.raises(OSError, match=r"closed|ended|EOF"):
-                far.fill(memoryview(got[0]))
+    keys, data = Credentials(tmp_path / "keys"), np.random.default_rng(0).bytes(20_000_001)
+
+    async def story():
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            channels = await asyncio.gather(
+                open_tls(
+                    socket.create_connection(listener.getsockname()), keys.dialling_tls, listening=False
+                ),
+                open_tls(listener.accept()[0], keys.listening_tls, listening=True),
+            )
+        near, far = ends = [BulkConnection("peer", channel) for channel in channels]
+        for end in ends:
+            end.send(EchoForTest(1), data[:5], data[5:70_000], data[70_000:])
+            end.send(EchoForTest(2))
+        for end in ends:
+            assert (await end.receive()).payload == data and (await end.receive()).message == EchoForTest(2)
+        channels[0].shut_down()
+        near.send(EchoForTest(3), data)
+        for end in far, near:
+            with pytest.raises(Unreachable):
+                await end.receive()
+
+    asyncio.run(story())
+
+
+def test_a_closed_connection_leaves_no_thread_or_descriptor_even_if_its_loop_has_ended():
+    compiled.load()
+    threads, descriptors = set(threading.enumerate()), set(Path("/proc/self/fd").iterdir())
+
+    async def story():
+        for sock in socket.socketpair():
+            with closing(BulkConnection("peer", Channel(sock))) as connection:
+                connection.send(EchoForTest(0))
+
+    asyncio.run(story())
+    for thread in set(threading.enumerate()) - threads:
+        thread.join(60)
+    assert set(threading.enumerate()) <= threads and set(Path("/proc/self/fd").iterdir()) <= descriptors
 
 
 def test_a_path_is_free_while_the_peer_is_slow_to_read_and_not_while_the_network_is_slow():
@@ -105,28 +125,31 @@ def test_a_path_is_free_while_the_peer_is_slow_to_read_and_not_while_the_network
 
 
 def test_bytes_on_their_way_show_a_full_network_only_once_they_have_waited():
+    compiled.load()
+
     async def story():
         with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sock:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
             sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2000)
             sock.connect(listener.getsockname())
-            connection = await open_bulk("peer", Channel(sock.dup()))
+            connection = BulkConnection("peer", channel := Channel(sock.dup()))
             connection.send(EchoForTest(0), bytes(60_000))
             at_first = connection.path_is_free
             await asyncio.sleep(0.2)
             later = connection.path_is_free
-            connection.abort()
+            connection.close()
+            channel.shut_down()
             await asyncio.sleep(0.1)
             return at_first, later
 
     assert asyncio.run(story()) == (True, False)
 
 
-def test_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811
+def test_large_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811
     if run.kind == "virtual":
         pytest.skip("it has no threads")
-    threads, intact = set(), Batch.pixels_intact
-    monkeypatch.setattr(Batch, "pixels_intact", lambda *it: threads.add(threading.get_ident()) or intact(*it))
+    parts, hashed, checksum_of = batch_of(0, 600_000).parts(), [], wire.checksum_of
+    monkeypatch.setattr(wire, "checksum_of", lambda it: hashed.extend(map(len, it)) or checksum_of(it))
 
     async def take(*_):
         return Done()
@@ -135,11 +158,12 @@ def test_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, 
         (router := Router()).call(CopyBatches, take)
         async with server.listen(address, router):
             with closing(Caller(client, address, bulk=True)) as caller:
-                await caller.call(CopyBatches(), Done, *PARTS, timeout_s=30)
-                for _ in range(3):
+                await caller.call(CopyBatches(), Done, *parts, timeout_s=30)
+                assert max(hashed) < 1000
+                for whole in parts, parts, PARTS:
+                    (damaged := bytearray().join(whole))[-1] ^= 1
                     with pytest.raises(Unreachable):
-                        await caller.call(CopyBatches(), Done, b"".join(PARTS)[:-1] + b"x", timeout_s=30)
+                        await caller.call(CopyBatches(), Done, damaged, timeout_s=30)
                 assert corruption_alarms()
-        assert threads and threading.get_ident() not in threads
 
     run(story)

@@ -8,7 +8,6 @@ import xxhash
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId
 from beamloop.net import compiled
-from beamloop.net.compiled import byte_loops
 from beamloop.net.disk import FolderDisk
 from beamloop.net.wire import checksums_of
 from beamloop.storage.batch import new_batches
@@ -17,8 +16,8 @@ from tests.storage.test_committing import batch_of
 
 
 @pytest.fixture(autouse=True)
-def loaded(monkeypatch):
-    monkeypatch.setattr(compiled, "loops", byte_loops)
+def loaded():
+    compiled.load()
 
 
 def test_checksums_of_parts_of_any_size():

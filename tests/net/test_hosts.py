@@ -12,10 +12,12 @@ import pytest
 import uvloop
 
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.net import compiled
 from beamloop.net.calls import Caller, Done, Router, expect, session
 from beamloop.net.real import RealHost
 from beamloop.net.transport import pumps
-from beamloop.net.transport.threaded_receiver import DigestingConnection
+from beamloop.net.transport.bulk import BulkConnection
+from beamloop.net.transport.channel import Channel
 from beamloop.net.trust.credentials import make_credentials
 from beamloop.net.wire import Message, Packet
 from beamloop.sim.virtual import World
@@ -258,10 +260,12 @@ def test_answers_that_do_not_fit_the_socket_arrive_whole_and_in_order(run):
 
 
 def test_a_lane_that_stops_reading_its_answers_is_disconnected():
+    compiled.load()
+
     async def story():
         near, far = socket.socketpair()
         with far:
-            connection = DigestingConnection(near, "lane", lambda packet: packet)
+            connection = BulkConnection("lane", Channel(near), lambda packet: packet)
             for _ in range(64):
                 connection.send(Done(), bytes(1 << 20))
             with pytest.raises(Unreachable):

@@ -4,7 +4,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from beamloop.net.scheduling import device_time_s, thread_times_s, waiting_for_device
+from beamloop.net.scheduling import thread_times_s, timing_device, waiting_for_device
+
+
+def device_time_s(function, *arguments):
+    return timing_device(function, *arguments)[1]
 
 
 def compute_for(seconds):

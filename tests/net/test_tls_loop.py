@@ -24,7 +24,7 @@ def sock():
 def test_a_socket_that_has_dropped_its_tls_state_raises_an_error(sock):
     sock.shutdown(socket.SHUT_RDWR)
     with pytest.raises(ConnectionError):
-        tls_loop.CompiledTls(sock).read(memoryview(bytearray(100_000)))
+        tls_loop.take_over(sock)
 
 
 @pytest.mark.parametrize("shift", [-8, 8, 16])

@@ -1,14 +1,16 @@
 """A real folder, against what Linux does and does not promise."""
 
 import errno
-import fcntl
 import os
+import resource
 from pathlib import Path
 from random import Random
 
 import pytest
 
+from beamloop.net import compiled
 from beamloop.net.disk import FolderDisk
+from beamloop.net.steps import in_steps
 
 
 def fail(*_):
@@ -49,24 +51,41 @@ def test_short_writes_and_reads_are_carried_on(tmp_path, monkeypatch):
     )
 
 
+def commit(disk, name, *parts):
+    compiled.load()
+    in_steps(disk.commit)(name, list(map(memoryview, parts)))
+
+
 @pytest.mark.parametrize("refused", [False, True])
-def test_large_appends_of_any_size_bypass_the_cache_unless_that_is_refused(tmp_path, monkeypatch, refused):
-    disk, random, write, direct, whole = FolderDisk(tmp_path), Random(0), os.write, [], b""
-    disk._direct = True
-
-    def note(number, data):
-        direct.append(fcntl.fcntl(number, fcntl.F_GETFL) & os.O_DIRECT)
-        if refused:
-            raise OSError(errno.EINVAL, "Invalid argument")
-        return write(number, data)
-
-    monkeypatch.setattr(os, "write", note)
-    for sizes in [1 << 20], [5], [72, 0, 700_000, 1], [4000], [9_000_000, 333], [600_000]:
-        disk.append("inner/log", *(parts := [random.randbytes(size) for size in sizes]))
-        disk.sync("inner/log")
+def test_large_commits_of_any_size_bypass_the_cache_unless_that_is_refused(tmp_path, refused):
+    disk, random, whole = FolderDisk(tmp_path), Random(0), b""
+    commit(disk, "first")
+    offered = disk._direct
+    if refused:  # No device takes a buffer at an odd address.
+        disk._aligned.append(memoryview(disk._aligned_buffer())[1:])
+    for sizes in [1 << 20], [5], [72, 0, 700_000, 1], [4000], [9_000_000, 333], [600_000], [3] * 3000:
+        commit(disk, "inner/log", *(parts := [random.randbytes(size) for size in sizes]))
         whole += b"".join(parts)
         assert disk.read("inner/log") == whole
-    assert direct and all(direct)
+    assert disk._direct == (offered and not refused)
+
+
+@pytest.mark.parametrize("size_bytes", [100_000, 3_000_000])
+def test_a_commit_that_is_written_only_in_part_raises_the_system_s_error(tmp_path, size_bytes):
+    commit(disk := FolderDisk(tmp_path), "log", b"first")
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (16 * 4096, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            commit(disk, "log", bytes(size_bytes))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_a_commit_whose_sync_fails_raises_the_system_s_error(tmp_path):
+    (tmp_path / "log").symlink_to(os.devnull)  # It takes any write, and refuses to be synced.
+    with pytest.raises(OSError, match="Invalid argument"):
+        commit(FolderDisk(tmp_path), "log", b"frames")
 
 
 def test_appending_to_a_file_that_was_deleted_fails(tmp_path):
@@ -76,3 +95,5 @@ def test_appending_to_a_file_that_was_deleted_fails(tmp_path):
     (tmp_path / "log").unlink()
     with pytest.raises(FileNotFoundError):
         disk.append("log", b"second")
+    with pytest.raises(FileNotFoundError):
+        commit(disk, "log", b"second")

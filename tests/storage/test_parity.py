@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from beamloop.net.compiled import byte_loops
+from beamloop.net.compiled import all_loops
 from beamloop.storage.segments.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes
 
 SIZES = [1, 300, PAGE_BYTES, 100_000, 1 << 20, 3_333_333]
@@ -48,7 +48,7 @@ def test_a_flip_in_any_byte_of_the_parity_s_header_or_checksums_does_not_stop_th
 
 @pytest.mark.parametrize("compiled", [False, True])
 def test_the_stored_bytes_are_those_of_release_0_4_however_they_are_made(monkeypatch, compiled):
-    monkeypatch.setattr("beamloop.net.compiled.loops", byte_loops if compiled else None)
+    monkeypatch.setattr("beamloop.net.compiled.loops", all_loops if compiled else None)
     data, parity = written(9_999_999)
     (later := Parity()).add_later([data[:77], data[77:]])
     assert later.pack() == parity and parity[-8:].hex() == "ce9791afdc47e17d"

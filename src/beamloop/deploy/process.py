@@ -34,7 +34,7 @@ UNUSABLE_FOLDER = "Cannot use the folder"
 SUPERVISOR_VARIABLE = "BEAMLOOP_SUPERVISOR"
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -3, -4, -8
 _ORDERLY_EXIT_S = 3
 # Hits can wait to be indexed, and results cannot. On a full machine, thirty of a worker's threads weigh as one other.
 WORKER_NICENESS = 15
@@ -88,11 +88,13 @@ def keep_freed_memory(most_bytes: int = 512 << 20) -> None:
 def tune_for(role: str) -> None:
     if role in ("edge", "archive"):  # Each batch of pixels that they receive or read gets a new buffer.
         keep_freed_memory()
+        getattr(_LIBC, "mallopt", lambda *_: 0)(
+            _M_MMAP_MAX, 0
+        )  # A block of raw frames may pass any threshold.
         sys.setswitchinterval(_GIL_TURN_S)
+        compiled.load()
     if role == "edge":  # Its lanes' reducers may fill every core, and all of them wait for its answers.
         run_ahead()
-    if role == "archive":  # An edge node does this once it has its reducer.
-        compiled.load()
     if role == "worker":
         os.nice(max(WORKER_NICENESS - os.nice(0), 0))
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.

@@ -1,9 +1,10 @@
-"""From a lane's packet to records, on the connection's own thread. Raw frames are reduced here."""
+"""From a lane's packet to records, which is quick unless it holds raw frames. Those are reduced on other threads."""
 
 import threading
 import traceback
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from beamloop.edge.packing import unpack, unpack_records, unpack_tags
 from beamloop.edge.protocol import (
@@ -22,12 +23,14 @@ from beamloop.edge.settings.succession import Position
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import Records
 from beamloop.net.computing import compute
+from beamloop.net.host import Digest
+from beamloop.net.steps import Steps, in_steps
 from beamloop.net.wire import Message, Packet
 from beamloop.storage.batch import MAX_BATCH_BYTES
 
 
 class ReducedBlock(Message, frozen=True):
-    """Passed from the thread to the event loop. It never crosses a wire."""
+    """What the node has made of a block. It never crosses a wire."""
 
     ticket: int
     raw_bytes: int
@@ -44,6 +47,18 @@ class ReducedBlock(Message, frozen=True):
     generation: int | None = (
         None  # Of the settings that this node knew when it reduced them. None: the lane did that.
     )
+
+
+def digest_by(reduce: Digest) -> Digest:
+    """It leaves the event loop only for raw frames."""
+
+    @in_steps
+    def digest(packet: Packet) -> Steps[Packet]:
+        if isinstance(packet.message, FrameBlock):
+            return cast(Packet, (yield partial(reduce, packet)))
+        return reduce(packet)
+
+    return digest
 
 
 def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packet) -> Packet:

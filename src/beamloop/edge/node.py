@@ -31,7 +31,7 @@ from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.credit import MOST_BYTES, Account, Credits
-from beamloop.edge.intake import ReducedBlock, reduce_packet
+from beamloop.edge.intake import ReducedBlock, digest_by, reduce_packet
 from beamloop.edge.packing import pack_records
 from beamloop.edge.protocol import (
     HEARTBEAT_S,
@@ -449,7 +449,7 @@ async def run(
     setups = SetupServer(host, live.describing)
     storage.router.call(AskSetup, setups.answer_setup)
     storage.router.call(AskSetupFile, setups.answer_file)
-    digest = partial(reduce_packet, live, threading.Semaphore(node.threads or host.cores))
+    digest = digest_by(partial(reduce_packet, live, threading.Semaphore(node.threads or host.cores)))
     WatermarkReplica(host, storage.router)
     hand_over = HandOver(host, node, storage, spare=partial(archived_twice, host, cluster))
     hear_members(storage.router, host, storage.log, lambda: edge.listening, hand_over.progress)
@@ -475,10 +475,10 @@ def _fills_the_network(capacity: Capacity) -> bool:
 
 
 def _load_reducer(cluster: Cluster) -> Reduces:
-    # Importing numba takes a while, and the log need not wait for it.
+    # Its import takes a while, and the log need not wait for it.
+    compiled.load()
     from beamloop.science.reducer import reducer_for
 
     reducer = reducer_for(cluster)
     require_storable(reducer.geometry)
-    compiled.load()
     return reducer

@@ -1,27 +1,25 @@
 """A `Disk` in a real folder. It makes few system calls, because a thread must win the GIL back after each."""
 
-import errno
-import fcntl
 import mmap
 import os
 import sqlite3
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import cached_property
+from functools import partial
 from pathlib import Path
 from shutil import disk_usage
-
-import numpy as np
 
 from beamloop.config.file import sync_path
 from beamloop.net import compiled
 from beamloop.net.devices import device_of, file_system_of
+from beamloop.net.host import Disk
 from beamloop.net.scheduling import waiting_for_device
-from beamloop.net.wire import Buffer, as_bytes, split
+from beamloop.net.steps import Steps
+from beamloop.net.wire import Buffer, as_bytes
 
 PAGE_BYTES = 4096
-# Larger appends bypass the page cache, on file systems where mixing the two ways of writing has been tested.
+# Larger commits bypass the page cache, on file systems where mixing the two ways of writing has been tested.
 DIRECT_FROM_BYTES = 512 << 10
 DIRECT_FILE_SYSTEMS = ("ext4",)
 _DIRECT_STEP_BYTES = 8 << 20
@@ -40,6 +38,7 @@ class FolderDisk:
         # Open from an append until its sync. A descriptor that is opened later can miss a write-back error.
         self._unsynced: dict[str, int] = {}
         self._aligned: list[mmap.mmap] = []  # Buffers for direct writes that are not in use.
+        self._direct = False  # Whether large commits bypass the page cache.
         self._devices: dict[int, str] = {}
         self._prepared, self._preparing = False, threading.Lock()
         folder.mkdir(parents=True, exist_ok=True)
@@ -93,11 +92,8 @@ class FolderDisk:
             # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
             flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT * (name not in self._named)
             self._unsynced[name] = os.open(self._path(name), flags, 0o666)
-        descriptor, pieces = self._unsynced[name], list(map(as_bytes, parts))
         try:
-            if sum(map(len, pieces)) >= DIRECT_FROM_BYTES and self._direct:
-                pieces = self._write_direct(descriptor, pieces, os.fstat(descriptor).st_size)
-            _write(descriptor, pieces)
+            _write(self._unsynced[name], parts)
         except OSError:
             self._close(name)
             raise
@@ -116,17 +112,35 @@ class FolderDisk:
             sync_path((self.folder / name).parent)
             self._named.add(name)
 
+    def commit(self, name: str, parts: Sequence[memoryview]) -> Steps[None]:
+        """`append` and `sync` in one compiled call."""
+        if not compiled.loops or name in self._unsynced:
+            yield from append_and_sync(self, name, parts)
+            return
+        if not self._prepared:
+            yield self._prepare
+        if (new := name not in self._named) and "/" in name:
+            yield partial(self._make_folder_of, name)
+        aligned = (
+            self._aligned_buffer() if self._direct and sum(map(len, parts)) >= DIRECT_FROM_BYTES else None
+        )
+        # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
+        if not (yield from compiled.loops.commit(self._path(name), parts, new=new, aligned=aligned)):
+            self._direct = False
+        self._aligned += [aligned] if aligned else []
+        self._named.add(name)
+
     def replace(self, name: str, *parts: Buffer) -> None:
         self._prepare()
         self._make_folder_of(name)
-        partial = self.folder / (name.replace("/", "-") + _PARTIAL)  # Where the next start looks for it.
+        draft = self.folder / (name.replace("/", "-") + _PARTIAL)  # Where the next start looks for it.
         try:
-            with partial.open("wb", buffering=0) as file:
+            with draft.open("wb", buffering=0) as file:
                 _write(file.fileno(), parts)
                 os.fsync(file.fileno())
-            partial.replace(self.folder / name)
+            draft.replace(self.folder / name)
         except OSError:
-            partial.unlink(missing_ok=True)  # Or a disk that is nearly full would be filled by the tries.
+            draft.unlink(missing_ok=True)  # Or a disk that is nearly full would be filled by the tries.
             raise
         self._close(name)
         sync_path((self.folder / name).parent)
@@ -152,37 +166,13 @@ class FolderDisk:
             self._devices[number] = device_of(self.folder)
         return self._devices[number]
 
-    @cached_property
-    def _direct(self) -> bool:
-        return file_system_of(self.folder) in DIRECT_FILE_SYSTEMS
-
-    def _write_direct(self, descriptor: int, pieces: list[memoryview], offset: int) -> list[memoryview]:
-        """Write up to the end of the last whole page, and return what is left. Whole pages bypass the page cache."""
-        head, pieces = split(pieces, -offset % PAGE_BYTES)
-        _write(descriptor, head)
-        try:
-            aligned = self._aligned.pop()
-        except IndexError:
-            aligned = mmap.mmap(-1, _DIRECT_STEP_BYTES, mmap.MAP_PRIVATE)
-            with suppress(OSError):
-                aligned.madvise(mmap.MADV_HUGEPAGE)
-        flags, buffer = fcntl.fcntl(descriptor, fcntl.F_GETFL), np.frombuffer(aligned, np.uint8)
-        try:
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
-            while size_bytes := min(sum(map(len, pieces)) // PAGE_BYTES * PAGE_BYTES, len(buffer)):
-                step = [np.frombuffer(piece, np.uint8) for piece in split(pieces, size_bytes)[0]]
-                np.concatenate(step, out=buffer[:size_bytes])
-                with waiting_for_device():
-                    written = os.write(descriptor, buffer[:size_bytes].data)
-                pieces = split(pieces, written)[1]
-        except OSError as error:
-            if error.errno != errno.EINVAL:  # It is not offered here, or needs a larger alignment.
-                raise
-            self._direct = False
-        finally:
-            self._aligned.append(aligned)
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
-        return pieces
+    def _aligned_buffer(self) -> mmap.mmap:
+        with suppress(IndexError):
+            return self._aligned.pop()
+        aligned = mmap.mmap(-1, _DIRECT_STEP_BYTES, mmap.MAP_PRIVATE)
+        with suppress(OSError):
+            aligned.madvise(mmap.MADV_HUGEPAGE)
+        return aligned
 
     def _path(self, name: str) -> str:
         return f"{self.folder}/{name}"
@@ -207,7 +197,21 @@ class FolderDisk:
                     with suppress(PermissionError):  # Then it was not made by us.
                         if parent.stat().st_dev == folder.stat().st_dev:
                             sync_path(parent)
+                self._direct = file_system_of(self.folder) in DIRECT_FILE_SYSTEMS
                 self._prepared = True
+
+
+def commit(disk: Disk, name: str, parts: Sequence[memoryview]) -> Steps[None]:
+    """Append to a file of any disk, and sync it. An inherited `commit` would bypass a subclass's own `append`."""
+    return vars(type(disk)).get("commit", append_and_sync)(disk, name, parts)  # type: ignore[no-any-return]
+
+
+def append_and_sync(disk: Disk, name: str, parts: Sequence[memoryview]) -> Steps[None]:
+    def both() -> None:
+        disk.append(name, *parts)
+        disk.sync(name)
+
+    yield both
 
 
 def _read(descriptor: int, offset: int, size: int) -> bytes:

@@ -163,7 +163,7 @@ class Host(Protocol):
         """The wall clock, for people to read. It may be wrong and may jump, so nothing is decided by it."""
 
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
-        """Run blocking work on another thread."""
+        """Run blocking work on another thread. Of a function `in_steps`, only what it yields runs there."""
 
     async def time_device(self, function: Callable[..., object], *arguments: Any) -> float:
         """Offload calls to the disk, and return how long they waited for the device, as opposed to a processor."""
@@ -186,7 +186,7 @@ class Host(Protocol):
     ) -> AbstractAsyncContextManager[None]:
         """Run `handler` on each connection, and close the connection when it returns or raises `BeamloopError`.
 
-        With `digest`, each connection gets a thread that reads a packet and calls `digest` while the bytes are still in
-        its cache. The handler receives what `digest` returns, which may point into the payload only if that is
-        read-only. Its answers must be small: a peer that leaves a socket's worth unread is disconnected.
+        With `digest`, the connections are as for `bulk`. `digest` is offloaded for each packet in turn, and the handler
+        receives what it returns. That may point into the payload only if the payload is read-only. The handler's
+        answers must be small: a peer that leaves a socket's worth unread is disconnected.
         """

@@ -17,15 +17,16 @@ from typing import Any, TypeVar, cast
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import is_host, split_address
+from beamloop.net import compiled, steps
 from beamloop.net.calls import running_background
 from beamloop.net.computing import compute
 from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
-from beamloop.net.scheduling import device_time_s, thread_times_s
-from beamloop.net.transport.bulk import open_bulk
-from beamloop.net.transport.channel import Channel, TlsChannel
+from beamloop.net.scheduling import thread_times_s
+from beamloop.net.transport.bulk import BulkConnection
+from beamloop.net.transport.channel import Channel, open_tls
 from beamloop.net.transport.sockets import (
     is_loopback,
     is_own,
@@ -35,7 +36,6 @@ from beamloop.net.transport.sockets import (
     tune_for_frames,
 )
 from beamloop.net.transport.stream import StreamConnection
-from beamloop.net.transport.threaded_receiver import DigestingConnection
 from beamloop.net.trust import handshake
 from beamloop.net.trust.credentials import Credentials
 from beamloop.net.trust.ranks import Restricted, Trust
@@ -92,10 +92,10 @@ class RealHost:
         return time.time()
 
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+        return (await steps.start(self._threads, function, *arguments))[0]
 
     async def time_device(self, function: Callable[..., object], *arguments: Any) -> float:
-        return await self.offload(device_time_s, function, *arguments)
+        return (await steps.start(self._threads, function, *arguments))[1]
 
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.wrap_future(compute(function, *arguments))
@@ -119,6 +119,8 @@ class RealHost:
             if threaded and not tls
             else None
         )
+        if bulk:
+            await self._load_loops()
         try:
             # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
             with socket.socket() as sock:
@@ -135,7 +137,7 @@ class RealHost:
                     )
                     self.membership.meet(address, badge, self.now())
                     if bulk:
-                        return await open_bulk(address, _channel(sock, tls, listening=False))
+                        return BulkConnection(address, await _channel(sock, tls, listening=False))
                     stream = (
                         sending.SendingConnection(address, sock) if sending else StreamConnection(address)
                     )
@@ -163,6 +165,7 @@ class RealHost:
                 )
             if digest is not None:
                 tune_for_frames(listener)
+                await self._load_loops()
             accepting = spawn(self._accept(listener, handler, digest))
             try:
                 with running_background(self, handler, spawn):
@@ -208,15 +211,20 @@ class RealHost:
         transport, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
         self.membership.meet(peer, badge, self.now())
         if digest is not None:
-            return DigestingConnection(sock.dup(), peer, digest)
+            return BulkConnection(peer, Channel(sock.dup()), digest)
         tls = self.credentials.listening_tls if self.credentials and transport.tls else None
         connection: Connection
         if transport.bulk:
-            connection = await open_bulk(peer, _channel(sock, tls, listening=True))
+            await self._load_loops()
+            connection = BulkConnection(peer, await _channel(sock, tls, listening=True))
         else:
             connection = stream = StreamConnection(peer)
             await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, sock.dup(), ssl=tls)
         return connection if rank == Trust.HUTCH else Restricted(connection, rank)
+
+    async def _load_loops(self) -> None:
+        if not compiled.loops:
+            await self.offload(compiled.load)
 
     def _complain(self, peer: str, error: OSError) -> None:
         refused = (
@@ -227,8 +235,8 @@ class RealHost:
             log.warning("turned away %s: %s", peer, error)
 
 
-def _channel(sock: socket.socket, tls: ssl.SSLContext | None, *, listening: bool) -> Channel:
-    return TlsChannel(sock.dup(), tls, listening=listening) if tls else Channel(sock.dup())
+async def _channel(sock: socket.socket, tls: ssl.SSLContext | None, *, listening: bool) -> Channel:
+    return await open_tls(sock.dup(), tls, listening=listening) if tls else Channel(sock.dup())
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

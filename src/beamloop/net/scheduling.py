@@ -9,9 +9,12 @@ import time
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 AHEAD_NICENESS, SHORT_SLICE_S = -15, 0.0001
+STATISTICS_FILE = "/proc/thread-self/schedstat"
 
 _SCHED_SETATTR = {
     "x86_64": 314,
@@ -31,7 +34,7 @@ class _OwnStatistics(threading.local):
         self.descriptor = -1
         self.device_s = 0.0  # How long it has waited for devices in all.
         with suppress(OSError):  # Some sandboxes lack it.
-            self.descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+            self.descriptor = os.open(STATISTICS_FILE, os.O_RDONLY)
             weakref.finalize(self.text, os.close, self.descriptor)
 
 
@@ -51,14 +54,18 @@ def waiting_for_device() -> Iterator[None]:
     try:
         yield
     finally:
-        _own.device_s += max(time.monotonic() - sum(thread_times_s()) - began_s, 0.0)
+        note_device_time(max(time.monotonic() - sum(thread_times_s()) - began_s, 0.0))
 
 
-def device_time_s(function: Callable[..., object], *arguments: Any) -> float:
-    """Call it, and return for how long it was `waiting_for_device`."""
+def note_device_time(seconds: float) -> None:
+    """The calling thread has waited so long for a disk."""
+    _own.device_s += seconds
+
+
+def timing_device(function: Callable[..., T], *arguments: Any) -> tuple[T, float]:
+    """Call it. Returns its result, and for how long it was `waiting_for_device`."""
     before_s = _own.device_s
-    function(*arguments)
-    return _own.device_s - before_s
+    return function(*arguments), _own.device_s - before_s
 
 
 def run_ahead() -> None:

@@ -13,6 +13,7 @@ import xxhash
 
 from beamloop.errors import Corrupt
 from beamloop.net import compiled
+from beamloop.net.steps import Steps, in_steps
 
 VERSION = (
     6  # Raise both only if a message changes its meaning. New messages, and fields with defaults, need not.
@@ -27,6 +28,10 @@ _FIELDS = struct.Struct("<2sHIII")
 FIELD_BYTES = _FIELDS.size
 HEADER_BYTES = FIELD_BYTES + 8
 _MAGIC = b"BL"
+# For the compiled reader: the first four bytes of each kind of packet as a number, and the limits.
+_STARTS = tuple(int.from_bytes(_MAGIC, "little") | version << 16 for version in (VERSION, SELF_CHECKED))
+HEADER_LIMITS = *_STARTS, MAX_BODY_BYTES, MAX_PAYLOAD_BYTES
+_HASH_IN_PLACE_BYTES = 256 << 10  # That takes less time than waking a thread.
 
 Buffer: TypeAlias = Any
 """Anything contiguous that `memoryview` accepts, structured numpy arrays included."""
@@ -106,10 +111,11 @@ def checksum_of(parts: Iterable[Buffer]) -> int:
     return checksum.intdigest()
 
 
-def checksums_of(groups: Sequence[Sequence[Buffer]]) -> list[int]:
-    """`checksum_of` for each. With the compiled loop, the GIL is given up only once."""
-    if compiled.loops and sum(len(part) for parts in groups for part in parts) > 1 << 20:
-        return list(compiled.loops.checksums_of(groups))
+@in_steps
+def checksums_of(groups: Sequence[Sequence[Buffer]]) -> Steps[list[int]]:
+    """`checksum_of` for each."""
+    if compiled.loops and sum(len(part) for parts in groups for part in parts) > _HASH_IN_PLACE_BYTES:
+        return list((yield from compiled.loops.checksums_of(groups)))
     return list(map(checksum_of, groups))
 
 
@@ -129,11 +135,19 @@ def bytes_after(header: Buffer) -> int:
 
 def decode(header: Buffer, rest: memoryview) -> Packet | None:
     """The payload points into `rest`. None for an unknown message outside a call, which is passed over."""
-    _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
-    payload_start = body_bytes + -body_bytes % 8
+    _, version, _, body_bytes, _ = _FIELDS.unpack_from(header)
     checksum = xxhash.xxh3_64(header[:FIELD_BYTES])
-    checksum.update(rest if version == VERSION else rest[:payload_start])
-    if checksum.digest() != header[FIELD_BYTES:HEADER_BYTES]:
+    checksum.update(rest if version == VERSION else rest[: body_bytes + -body_bytes % 8])
+    packet = decode_message(header, rest, checksum.intdigest())
+    if packet and isinstance(packet.message, SelfChecking):
+        packet.message.check(packet.payload)
+    return packet
+
+
+def decode_message(header: Buffer, rest: memoryview, checksum: int) -> Packet | None:
+    """As `decode`, with the checksum of what has arrived. The caller must have a `SelfChecking` message `check`ed."""
+    _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
+    if checksum.to_bytes(8, "big") != header[FIELD_BYTES:HEADER_BYTES]:
         raise Corrupt("A packet failed its checksum.")
     try:
         name, fields = _ENVELOPE.decode(rest[:body_bytes])
@@ -142,11 +156,9 @@ def decode(header: Buffer, rest: memoryview) -> Packet | None:
         raise Corrupt(f"A message is malformed: {error}") from None
     if message is None:
         return Packet(UnknownMessage(name[:100]), call=call) if call else None
-    if version == SELF_CHECKED:
-        if not isinstance(message, SelfChecking):
-            raise Corrupt(f"The payload of {name} came without a checksum.")
-        message.check(rest[payload_start:])
-    return Packet(message, rest[payload_start:], call)
+    if version == SELF_CHECKED and not isinstance(message, SelfChecking):
+        raise Corrupt(f"The payload of {name} came without a checksum.")
+    return Packet(message, rest[body_bytes + -body_bytes % 8 :], call)
 
 
 def _if_known(name: str, fields: msgspec.Raw) -> Message | None:

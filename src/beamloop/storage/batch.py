@@ -16,6 +16,7 @@ import xxhash
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
 from beamloop.model.values import join_values
+from beamloop.net.steps import Steps, in_steps
 from beamloop.net.wire import Buffer, as_bytes, checksum_of, checksums_of
 
 T = TypeVar("T")
@@ -177,15 +178,14 @@ def _start_of_values(data: memoryview, details_start: int, table_end: int) -> in
     return start
 
 
+@in_steps
 def new_batches(
     named: Mapping[BatchId, Sequence[Records]], sign: Callable[[Header, Buffer], int] | None = None
-) -> list[Batch]:
+) -> Steps[list[Batch]]:
     """As `Batch.of` for each. The checksums of all their pixels are taken in one call."""
     all_pixels = [tuple(as_bytes(it.bulk) for it in pieces if len(it.bulk)) for pieces in named.values()]
-    batches = []
-    for (name, pieces), pixels, checksum in zip(
-        named.items(), all_pixels, checksums_of(all_pixels), strict=True
-    ):
+    batches, checksums = [], (yield from checksums_of.steps(all_pixels))
+    for (name, pieces), pixels, checksum in zip(named.items(), all_pixels, checksums, strict=True):
         rows = [as_bytes(np.ascontiguousarray(piece.rows)) for piece in pieces]
         details = [as_bytes(np.ascontiguousarray(piece.details)) for piece in pieces]
         version = VERSION

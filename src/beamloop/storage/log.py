@@ -26,7 +26,9 @@ import numpy as np
 
 from beamloop.errors import Corrupt, Refused
 from beamloop.model.records import BatchId, Kind, Table
+from beamloop.net.disk import commit
 from beamloop.net.host import Host
+from beamloop.net.steps import Steps, in_steps
 from beamloop.net.wire import as_bytes, split
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
@@ -453,14 +455,14 @@ class Log:
                 step_bytes = self.times.next_step_bytes(size_bytes, took_s, self.host.now())
         return total_s
 
-    def _write(self, segment: Segment, step: list[memoryview], completed: list[memoryview]) -> None:
+    @in_steps
+    def _write(self, segment: Segment, step: list[memoryview], completed: list[memoryview]) -> Steps[None]:
         """`completed` is the whole commit, with its last step."""
-        disk = self.host.disk
-        disk.append(segment.name, *step)
-        disk.sync(segment.name)
+        yield from commit(self.host.disk, segment.name, step)
         if completed and (parity := segment.parity):
-            large = sum(map(len, completed)) >= PARITY_LATER_FROM_BYTES
-            (parity.add_later if large else parity.add)(completed)
+            parity.add_later(completed)
+            if sum(map(len, completed)) < PARITY_LATER_FROM_BYTES:
+                yield from parity.add.steps()
 
     def _note_damage(self, segment: Segment, n_mended: int) -> None:
         if not segment.damaged:

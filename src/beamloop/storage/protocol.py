@@ -14,6 +14,7 @@ from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Done
+from beamloop.net.steps import Steps, in_steps
 from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import MAX_PAYLOAD_BYTES, Message, SelfChecking, checksums_of
 from beamloop.storage.batch import Batch, parse_all
@@ -30,9 +31,11 @@ class _WithBatches(SelfChecking, frozen=True):
     def batches(self, payload: memoryview) -> list[Batch]:
         return list(parse_all(payload))
 
-    def check(self, payload: memoryview) -> None:
+    @in_steps
+    def check(self, payload: memoryview) -> Steps[None]:
         batches = self.batches(payload)
-        for batch, checksum in zip(batches, checksums_of([it.pixels for it in batches]), strict=True):
+        checksums = yield from checksums_of.steps([it.pixels for it in batches])
+        for batch, checksum in zip(batches, checksums, strict=True):
             if not batch.pixels_intact(checksum):
                 raise Corrupt(f"The pixels of batch {batch.header.id} fail their checksum.")
 

@@ -1,22 +1,25 @@
-"""Compiled loops for the pixels' path. Each gives up the GIL once, where Python would do so many times.
+"""Compiled loops for the pixels' path, and the threads that run them without the GIL. `net/steps.py` says why.
 
-A thread that finds the GIL taken sleeps, and is slow to wake. So a process manages only a few thousand such turns a
-second, however many cores it has (journal/one-node-s-pixel-path.md). Everything also works without these loops.
+Loading them takes most of a second, so only processes that move pixels do it. In any other, plain Python takes the
+checksums, makes the parity and writes the files.
 """
 
+import threading
 from contextlib import suppress
 from importlib import import_module
 from types import ModuleType
 
-# The modules `byte_loops` and `tls_loop`, once they are loaded.
+# The modules `all_loops` and `tls_loop`, once they are loaded. `tls` stays None if this Python hides its OpenSSL.
 loops: ModuleType | None = None
 tls: ModuleType | None = None
 
+_loading = threading.Lock()
+
 
 def load() -> None:
-    """Use the loops from now on, where this Python and its libraries allow. No other thread may be importing numba."""
+    """Use the loops from now on. No other thread may be importing numba, except through this function."""
     global loops, tls
-    with suppress(AttributeError):
-        loops = import_module(f"{__name__}.byte_loops")
-    with suppress(AttributeError, ImportError):
-        tls = import_module(f"{__name__}.tls_loop")
+    with _loading:
+        with suppress(AttributeError, ImportError):
+            tls = import_module(f"{__name__}.tls_loop")
+        loops = import_module(f"{__name__}.all_loops")

@@ -1,99 +1,92 @@
-"""Checksums, parity and reads of many pieces in one call, without the GIL. Importing it compiles it, or loads that."""
+"""Checksums, parity and reads of many pieces, each in one compiled call."""
 
-import ctypes
-from collections.abc import Iterable, Sequence
+from collections.abc import Generator, Sequence
 from typing import Any
 
-import llvmlite.binding
-import numba
 import numpy as np
 import numpy.typing as npt
-import xxhash
-from numba.core.types import ExternalFunction, intc, intp, uint64
+
+from beamloop.net.compiled.native import (
+    bytes_at,
+    digest_hash,
+    free_hash,
+    loop,
+    new_hash,
+    pread,
+    reset_hash,
+    update_hash,
+    words_at,
+    xxh3,
+)
+from beamloop.net.compiled.workers import OWN, Call
 
 _Bytes = npt.NDArray[np.uint8]
-_library = ctypes.CDLL(xxhash._xxhash.__file__)  # type: ignore[attr-defined]
 
 
-def _from_xxhash(name: str, signature: Any) -> Any:
-    """The very code that `xxhash` runs. A build that does not export it raises `AttributeError`."""
-    function = getattr(_library, f"{name}_dispatch", None) or getattr(_library, name)
-    llvmlite.binding.add_symbol(f"beamloop_{name}", ctypes.cast(function, ctypes.c_void_p).value)
-    return ExternalFunction(f"beamloop_{name}", signature)
-
-
-_xxh3 = _from_xxhash("XXH3_64bits", uint64(intp, intp))
-_new_state = _from_xxhash("XXH3_createState", intp())
-_free_state = _from_xxhash("XXH3_freeState", intc(intp))
-_reset = _from_xxhash("XXH3_64bits_reset", intc(intp))
-_update = _from_xxhash("XXH3_64bits_update", intc(intp, intp, intp))
-_digest = _from_xxhash("XXH3_64bits_digest", uint64(intp))
-_pread = ExternalFunction("pread", intp(intc, intp, intp, intp))
-
-
-def checksums_of(groups: Sequence[Sequence[Any]]) -> list[int]:
+def checksums_of(groups: Sequence[Sequence[Any]]) -> Generator[Call, int, list[int]]:
     """XXH3 of each group's flat bytes, joined."""
-    counts, checksums = np.array(list(map(len, groups)), np.intp), np.empty(len(groups), np.uint64)
-    if not _checksums(_spans(part for parts in groups for part in parts), counts, checksums):
+    table = np.array(list(map(len, groups)), np.uint64)  # Each group's count of parts, and then its checksum.
+    if not (
+        yield Call(
+            _checksums, [table.ctypes.data, len(table)], (it for parts in groups for it in parts), table
+        )
+    ):
         raise MemoryError
-    return list(checksums.tolist())
+    return list(table.tolist())
 
 
-def add_pages(runs: Sequence[_Bytes], groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]) -> None:
+def add_pages(runs: Sequence[_Bytes], groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]) -> Call:
     """XOR each page of the runs into its group, beginning with page number `first`, and give its checksum."""
-    _add_pages(_spans(runs), groups, first, checksums)
+    numbers = groups.ctypes.data, *groups.shape, first, checksums.ctypes.data
+    return Call(_add_pages, numbers, runs, (groups, checksums))
 
 
 def read_spans(descriptor: int, spans: Sequence[tuple[int, int]]) -> list[bytes | None]:
     """The bytes of a file for each offset and size. None where a read failed or was short."""
-    buffers, counts = [bytearray(size) for _, size in spans], np.empty(len(spans), np.intp)
-    _read(descriptor, np.array([offset for offset, _ in spans], np.intp), _spans(buffers), counts)
+    buffers = [bytearray(size) for _, size in spans]
+    table = np.array(
+        [offset for offset, _ in spans], np.intp
+    )  # Each offset, and then how much was read there.
+    Call(_read, [descriptor, table.ctypes.data], buffers)()
     return [
-        bytes(it) if count == len(it) else None for it, count in zip(buffers, counts.tolist(), strict=True)
+        bytes(it) if count == len(it) else None for it, count in zip(buffers, table.tolist(), strict=True)
     ]
 
 
-def _spans(parts: Iterable[Any]) -> npt.NDArray[np.intp]:
-    """An address and a length for each. The caller keeps them alive."""
-    arrays = [np.frombuffer(part, np.uint8) for part in parts]
-    return np.array([(it.ctypes.data, len(it)) for it in arrays], np.intp).reshape(-1, 2)
-
-
-@numba.extending.intrinsic  # type: ignore[untyped-decorator]
-def _pointer(_: Any, address: Any) -> Any:
-    def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
-
-    return numba.types.CPointer(numba.uint8)(address), build
-
-
-@numba.njit("boolean(intp[:, ::1], intp[::1], uint64[::1])", nogil=True, cache=True)  # type: ignore[untyped-decorator]
-def _checksums(spans: Any, counts: Any, checksums: Any) -> bool:
-    state, first = _new_state(), 0
+@loop  # type: ignore[untyped-decorator]
+def _checksums(call: int, _: int, __: int, ___: int) -> int:
+    own, state, span = words_at(call + 8 * OWN), new_hash(), 3
     if not state:
-        return False
-    for group in range(len(counts)):
-        _reset(state)
-        for span in range(first, first + counts[group]):
-            _update(state, spans[span, 0], spans[span, 1])
-        checksums[group], first = _digest(state), first + counts[group]
-    _free_state(state)
-    return True
+        return 0
+    table = words_at(own[0])
+    for group in range(own[1]):
+        reset_hash(state)
+        for _part in range(table[group]):
+            update_hash(state, own[span], own[span + 1])
+            span += 2
+        table[group] = digest_hash(state)
+    free_hash(state)
+    return 1
 
 
-@numba.njit("void(intp[:, ::1], uint8[:, ::1], intp, uint64[::1])", nogil=True, cache=True)  # type: ignore[untyped-decorator]
-def _add_pages(spans: Any, groups: Any, first: int, checksums: Any) -> None:
-    number, page_bytes = 0, groups.shape[1]
-    for span in range(len(spans)):
-        for address in range(spans[span, 0], spans[span, 0] + spans[span, 1], page_bytes):
-            page, group = _pointer(address), groups[(first + number) % len(groups)]
+@loop  # type: ignore[untyped-decorator]
+def _add_pages(call: int, _: int, __: int, ___: int) -> int:
+    own, number = words_at(call + 8 * OWN), 0
+    groups, n_groups, page_bytes, first, checksums = own[0], own[1], own[2], own[3], words_at(own[4])
+    for span in range(6, 6 + 2 * own[5], 2):
+        for address in range(own[span], own[span] + own[span + 1], page_bytes):
+            page, group = bytes_at(address), bytes_at(groups + (first + number) % n_groups * page_bytes)
             for at in range(page_bytes):
                 group[at] ^= page[at]
-            checksums[number] = _xxh3(address, page_bytes)
+            checksums[number] = xxh3(address, page_bytes)
             number += 1
+    return 1
 
 
-@numba.njit("void(intc, intp[::1], intp[:, ::1], intp[::1])", nogil=True, cache=True)  # type: ignore[untyped-decorator]
-def _read(descriptor: int, offsets: Any, spans: Any, counts: Any) -> None:
-    for span in range(len(spans)):
-        counts[span] = _pread(descriptor, spans[span, 0], spans[span, 1], offsets[span])
+@loop  # type: ignore[untyped-decorator]
+def _read(call: int, _: int, __: int, ___: int) -> int:
+    own = words_at(call + 8 * OWN)
+    table = words_at(own[1])
+    for span in range(own[2]):
+        table[span] = pread(np.intc(own[0]), own[3 + 2 * span], own[4 + 2 * span], table[span])
+    return 1

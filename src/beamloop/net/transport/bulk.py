@@ -1,22 +1,25 @@
-"""Connections that carry pixels between nodes. One thread reads and checks, and another writes, so that the node's own
-loop is free to acknowledge frames, and several connections use several cores.
+"""Connections that carry pixels to a node, or between nodes.
+
+One worker thread reads whole packets and another writes them, and neither takes the GIL. The event loop only decodes
+the messages. So it stays free to acknowledge frames, and several connections use several cores.
 """
 
 import asyncio
 import logging
-import queue
 import socket
+import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any
 
-import numpy as np
-
-from beamloop.errors import Corrupt
-from beamloop.net import wire
+from beamloop.errors import BeamloopError
+from beamloop.net import compiled, steps, wire
+from beamloop.net.compiled.workers import Call, Worker
 from beamloop.net.corruption import note_corruption
+from beamloop.net.host import Digest
 from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
 from beamloop.net.transport.sockets import AT_ONCE_BYTES, path_is_free, undelivered_bytes
@@ -24,38 +27,42 @@ from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 
 log = logging.getLogger(__name__)
 
-_SENT_TOGETHER_BYTES = 16 << 20
+STALLED_S = 2  # With a digest, a peer that leaves the socket full for so long is disconnected.
+# The reader is asked for so many packets at once, or as many like the last as fit these bytes, so that it need not wait
+# for the event loop. Beyond that, TCP holds the sender back.
+_READ_AHEAD_PACKETS, _READ_AHEAD_BYTES = 8, 32 << 20
+_WRITES_AT_ONCE = 4  # Further packets wait, and then go in one call.
+_SMALL_PIECE_BYTES = 32 << 10  # Copying these together costs less than a system call for each.
 _QUEUED_S = 0.06  # A network that delivers within this time is not full.
 _LINGER_S = 5.0
 
 
-async def open_bulk(peer: str, channel: Channel) -> "BulkConnection":
-    """Open a connection that takes over the channel's socket. Raises `OSError` if TLS cannot be set up."""
-    connection = BulkConnection(peer, channel)
-    try:
-        await connection.opened.wait()
-        connection.inbox.check_open()
-    except BaseException:
-        connection.abort()
-        raise
-    return connection
-
-
 class BulkConnection:
-    """Its state belongs to the event loop. The socket is closed there, once both threads have ended."""
+    """It takes over the channel. Its state belongs to the event loop. `Host.listen` explains `digest`."""
 
-    def __init__(self, peer: str, channel: Channel) -> None:
-        self._loop, self._peer, self._channel = asyncio.get_running_loop(), peer, channel
-        self.inbox, self.opened = Inbox(), asyncio.Event()
-        self._outbox: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
+    def __init__(self, peer: str, channel: Channel, digest: Digest | None = None) -> None:
+        self._loops: Any = compiled.loops
+        self._loop, self._peer, self._channel, self._digest = (
+            asyncio.get_running_loop(),
+            peer,
+            channel,
+            digest,
+        )
+        self._inbox, self._sent = Inbox(), asyncio.Event()
+        self._queued: list[memoryview] = []
         self._unsent_bytes = 0
         self._given: deque[tuple[float, int]] = deque(
             maxlen=64
         )  # When the latest packets came, and their sizes.
-        self._sent = asyncio.Event()
-        self._taken = threading.Condition()
-        self._untaken_packets = self._untaken_bytes = 0  # Under that lock.
-        threading.Thread(target=self._run, name=f"read {peer}", daemon=True).start()
+        self._arrived: deque[Any] = deque()  # The reads that have ended. The first may be being checked.
+        self._is_checking, self._reads_ahead = False, 1
+        self._thread = ThreadPoolExecutor(1, f"digest {peer}")  # It starts only if it is needed.
+        self._other_has_ended = threading.Lock()
+        self._reader = Worker(f"read {peer}", self._close_if_last)
+        self._writer = Worker(f"write {peer}", self._after_last_write)
+        if digest:
+            channel.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", STALLED_S, 0))
+        self._read_ahead()
 
     @property
     def path_is_free(self) -> bool:
@@ -65,127 +72,133 @@ class BulkConnection:
         return path_is_free(sock) or self._unsent_bytes + undelivered_bytes(sock) <= lately_bytes
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
-        if self._unsent_bytes > wire.MAX_UNSENT_BYTES and not self.inbox.ended:
+        if self._unsent_bytes > wire.MAX_UNSENT_BYTES and not self._inbox.ended:
             self._fail(f"{self._peer} has stopped reading.")
-        if self.inbox.ended:
+        if self._inbox.ended:
             return
         pieces = wire.encode(message, payload, call)
-        self._given.append((time.monotonic(), sum(map(len, pieces))))
-        if not self._unsent_bytes and sum(map(len, pieces)) <= AT_ONCE_BYTES:
+        self._given.append((time.monotonic(), size_bytes := sum(map(len, pieces))))
+        if not self._unsent_bytes and size_bytes <= AT_ONCE_BYTES:
             pieces = [memoryview(self._channel.send_at_once(b"".join(pieces)))]
         if size_bytes := sum(map(len, pieces)):
             self._unsent_bytes += size_bytes
-            self._outbox.put(pieces)
+            self._queued += pieces
+            if len(self._writer) < _WRITES_AT_ONCE:
+                self._write_queued()
 
     async def drain(self) -> None:
-        while self._unsent_bytes > AT_ONCE_BYTES and not self.inbox.ended:
+        while self._unsent_bytes > AT_ONCE_BYTES and not self._inbox.ended:
             self._sent.clear()
             await self._sent.wait()
-        self.inbox.check_open()
+        self._inbox.check_open()
 
     async def receive(self) -> wire.Packet:
-        packet = await self.inbox.get()
-        with self._taken:
-            self._untaken_packets -= 1
-            self._untaken_bytes -= len(packet.payload)
-            self._taken.notify()
+        packet = await self._inbox.get()
+        self._read_ahead()
         return packet
 
     def close(self) -> None:
-        if not self.inbox.ended:
-            self._end(f"The connection to {self._peer} is closed.")
-            self._loop.call_later(_LINGER_S, self._shut_down)
-
-    def abort(self) -> None:
-        """Close it, and drop what is unsent."""
         self._end(f"The connection to {self._peer} is closed.")
-        self._shut_down()
 
     def _end(self, reason: str) -> None:
-        self.inbox.end(reason)
-        self._outbox.put(None)
+        """What is unsent gets a moment to leave. The socket is closed once both workers have ended."""
+        if self._inbox.ended:
+            return
+        self._inbox.end(reason)
         self._sent.set()
-        self.opened.set()
-        with self._taken:
-            self._taken.notify()
+        self._arrived.clear()
+        self._thread.shutdown(wait=False)
+        if self._unsent_bytes:
+            self._write_queued()
+            self._loop.call_later(_LINGER_S, self._channel.shut_down)
+        self._reader.stop()
+        self._writer.stop()
 
     def _fail(self, reason: str) -> None:
         log.warning("%s", reason)
         self._end(reason)
-        self._shut_down()
+        self._channel.shut_down()
 
-    def _shut_down(self) -> None:
-        with suppress(OSError):  # That of `ssl` would also drop the TLS state, which a thread may be using.
-            socket.socket.shutdown(self._channel.socket, socket.SHUT_RDWR)
+    def _after_last_write(self) -> None:
+        self._channel.shut_down()
+        self._close_if_last()
 
-    def _count_sent(self, size_bytes: int) -> None:
+    def _close_if_last(self) -> None:
+        if not self._other_has_ended.acquire(blocking=False):
+            self._channel.close()
+
+    def _write_queued(self) -> None:
+        if pieces := _joined(self._queued):
+            self._queued = []
+            call = self._loops.sending(self._channel, pieces)
+            self._writer.run(call, partial(self._after_write, sum(map(len, pieces))))
+
+    def _after_write(self, size_bytes: int, call: Call) -> None:
+        if not call.result:
+            self._channel.shut_down()  # The reader ends the connection, after what the peer has sent.
         self._unsent_bytes -= size_bytes
         self._sent.set()
+        self._write_queued()
 
-    def _tell(self, callback: Callable[..., object], *arguments: object) -> bool:
-        """From a thread. False if the loop has ended."""
-        with suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(callback, *arguments)
-            return True
-        return False
+    def _read_ahead(self) -> None:
+        inbox = self._inbox
+        if inbox.ended or len(inbox) > MAX_WAITING_PACKETS or inbox.payload_bytes > MAX_WAITING_BYTES:
+            return
+        while len(self._reader) + len(self._arrived) < self._reads_ahead:
+            self._reader.run(self._loops.Receiving(self._channel, wire.HEADER_LIMITS), self._after_read)
 
-    def _run(self) -> None:
-        writer = threading.Thread(target=self._write, name=f"write {self._peer}", daemon=True)
-        try:
-            self._channel.open()
-            writer.start()
-            self._tell(self.opened.set)
-            self._read()
-        except Corrupt as error:
-            self._tell(note_corruption, Corrupt(f"{self._peer}: {error}"))
-            self._tell(self._fail, f"{self._peer}: {error}")
-        except OSError as error:
-            self._tell(self._end, f"The connection to {self._peer} is closed: {error}")
-            self._shut_down()
-        finally:
-            self._tell(self.close)
-            self._outbox.put(None)
-            if writer.ident:
-                writer.join()
-            if not self._tell(self._channel.socket.close):
-                self._channel.socket.close()
+    def _after_read(self, call: Call) -> None:
+        self._arrived.append(call)
+        self._take_arrived()
 
-    def _read(self) -> None:
-        header = memoryview(bytearray(wire.HEADER_BYTES))
-        while True:
-            self._channel.fill(header)
-            self._channel.fill(rest := np.empty(wire.bytes_after(header), np.uint8).data)
-            if (packet := wire.decode(header, rest)) is None:
-                continue
-            with self._taken:
-                self._untaken_packets += 1
-                self._untaken_bytes += len(packet.payload)
-            if not self._tell(self.inbox.put, packet):
+    def _take_arrived(self) -> None:
+        while self._arrived and not self._is_checking:
+            if not self._arrived[0].result:
+                self.close()
                 return
-            del packet, rest
-            with self._taken:
-                self._taken.wait_for(self._has_room)
+            checking = steps.start(self._thread, self._check, self._arrived[0])
+            if checking.done():
+                self._deliver(checking)
+            else:
+                self._is_checking = True
+                checking.add_done_callback(self._after_check)
+        self._read_ahead()
 
-    def _has_room(self) -> bool:
-        full = self._untaken_packets > MAX_WAITING_PACKETS or self._untaken_bytes > MAX_WAITING_BYTES
-        return not full or bool(self.inbox.ended)
+    def _after_check(self, checking: "asyncio.Future[tuple[wire.Packet | None, float]]") -> None:
+        self._is_checking = False
+        self._deliver(checking)
+        self._take_arrived()
 
-    def _write(self) -> None:
-        with suppress(OSError):
-            while pieces := self._all_queued():
-                self._channel.send(pieces)
-                self._tell(self._count_sent, sum(map(len, pieces)))
-                del pieces
-        self._shut_down()
+    def _deliver(self, checking: "asyncio.Future[tuple[wire.Packet | None, float]]") -> None:
+        if (error := checking.exception()) or self._inbox.ended:
+            if isinstance(error, BeamloopError) and not self._inbox.ended:
+                note_corruption(type(error)(f"{self._peer}: {error}"))
+                self._fail(f"{self._peer}: {error}")
+            elif not self._inbox.ended:
+                self.close()
+                checking.result()
+            return
+        self._arrived.popleft()
+        if packet := checking.result()[0]:
+            self._inbox.put(packet)
 
-    def _all_queued(self) -> list[memoryview]:
-        """The pieces of the packets that wait, so that a writer that is behind catches up. Empty at the end."""
-        pieces: list[memoryview] = []
-        size_bytes = 0
-        while not pieces or (size_bytes < _SENT_TOGETHER_BYTES and not self._outbox.empty()):
-            if (packet := self._outbox.get()) is None:
-                self._outbox.put(None)
-                break
-            pieces += packet
-            size_bytes += sum(map(len, packet))
-        return pieces
+    @steps.in_steps
+    def _check(self, read: Any) -> steps.Steps[wire.Packet | None]:
+        rest = read.rest(wire.bytes_after(read.header), read_only=self._digest is not None)
+        self._reads_ahead = min(_READ_AHEAD_BYTES // (len(rest) + 1) + 1, _READ_AHEAD_PACKETS)
+        if (packet := wire.decode_message(read.header, rest, read.checksum)) is None:
+            return None
+        if isinstance(packet.message, wire.SelfChecking):
+            yield from steps.of(packet.message.check, packet.payload)
+        return (yield from steps.of(self._digest, packet)) if self._digest else packet
+
+
+def _joined(pieces: list[memoryview]) -> list[memoryview]:
+    joined, small = [], bytearray()
+    for piece in pieces:
+        if len(piece) <= _SMALL_PIECE_BYTES:
+            small += piece
+        else:
+            joined += [memoryview(small), piece]
+            small = bytearray()
+    return [piece for piece in (*joined, memoryview(small)) if piece]

@@ -1,113 +1,100 @@
-"""Blocking reads and writes on a socket, with or without TLS. One thread may read while another writes.
+"""A socket, with or without TLS, as the compiled loops of `compiled/socket_loops.py` read and write it.
 
-Every method raises `OSError` once the socket is broken or has been shut down.
+One thread may read while another writes.
 """
 
+import asyncio
+import ctypes
 import select
 import socket
 import ssl
 import threading
-from collections.abc import Sequence
+from array import array
 from contextlib import suppress
 
 from beamloop.net import compiled
-from beamloop.net.transport.sockets import fill, send_at_once
-from beamloop.net.wire import split
+from beamloop.net.compiled.channel_words import MOVE, POLL_MS, READ
+from beamloop.net.computing import compute
+from beamloop.net.transport.sockets import send_at_once
 
-_LARGE_BYTES = 32 << 10  # A few TLS records.
-_MAX_PIECES = 1024  # Linux's IOV_MAX.
-_TURN_BYTES = 4 << 20  # The two directions of a TLS connection take turns.
-_POLL_MS = 200  # OpenSSL may, rarely, wait for the other direction than the one that it was asked to move.
+_Move = ctypes.CFUNCTYPE(ctypes.c_ssize_t, *[ctypes.c_ssize_t] * 4)
 
 
 class Channel:
-    """Without TLS. It makes few system calls, because a thread must win the GIL back after each."""
+    """It owns the socket. The compiled loops must have been loaded."""
 
     def __init__(self, sock: socket.socket) -> None:
+        assert compiled.loops
+        self.socket, self._closing = sock, threading.Lock()
         sock.setblocking(True)
-        self.socket = sock
+        self._words = array("q", [compiled.loops.move_plainly.address, sock.fileno()])
 
-    def open(self) -> None:
-        """Call it first."""
-
-    def fill(self, into: memoryview) -> None:
-        fill(self.socket, into)
-
-    def send(self, pieces: Sequence[memoryview]) -> None:
-        left = _joined(pieces)
-        while left:
-            left = split(left, self.socket.sendmsg(left[:_MAX_PIECES]))[1]
+    @property
+    def address(self) -> int:
+        return self._words.buffer_info()[0]
 
     def send_at_once(self, data: bytes) -> bytes:
         """Never blocks or raises. Returns what is left."""
         return send_at_once(self.socket, data)
 
+    def shut_down(self) -> None:
+        """Make every read and write fail. Any thread may call it, at any time."""
+        with (
+            self._closing,
+            suppress(OSError),
+        ):  # That of `ssl` would also drop the TLS state, which may be in use.
+            socket.socket.shutdown(self.socket, socket.SHUT_RDWR)
 
-class Tls:
-    """One step of reading or writing. Returns how many bytes it moved, which is 0 if the socket is not ready."""
-
-    def __init__(self, sock: ssl.SSLSocket) -> None:
-        self._socket = sock
-
-    def read(self, into: memoryview) -> int:
-        with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            if not (count := self._socket.recv_into(into)):
-                raise ConnectionError("The peer has closed it.")
-            return count
-        return 0
-
-    def write(self, data: memoryview) -> int:
-        with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            return self._socket.send(data)
-        return 0
+    def close(self) -> None:
+        """Call it once nothing reads or writes any more."""
+        with self._closing:
+            self.socket.close()
 
 
 class TlsChannel(Channel):
-    """OpenSSL lets one thread at a time use a connection, so each waits for the socket outside a lock."""
-
     def __init__(self, sock: socket.socket, context: ssl.SSLContext, *, listening: bool) -> None:
-        self.socket = self._tls = context.wrap_socket(sock, listening, do_handshake_on_connect=False)
-        self._steps, self._turn = Tls(self._tls), threading.Lock()
+        self._tls = context.wrap_socket(sock, listening, do_handshake_on_connect=False)
+        super().__init__(self._tls)
+        self._turn = threading.Lock()
 
-    def open(self) -> None:
-        self._tls.setblocking(True)
+    def shake_hands(self) -> None:
+        """Call it first. It blocks, and raises `OSError` if TLS cannot be set up."""
         self._tls.do_handshake()
         self._tls.setblocking(False)
-
-    def fill(self, into: memoryview) -> None:
-        self._move(into, select.POLLIN)
-
-    def send(self, pieces: Sequence[memoryview]) -> None:
-        # Or each record of 16 KiB would be a packet of its own, and wake the reader.
-        self._tls.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        for piece in _joined(pieces):
-            self._move(piece, select.POLLOUT)
-        self._tls.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        if compiled.tls:
+            self._words = array("q", compiled.tls.take_over(self._tls))
+        else:
+            self._move = _Move(self._move_in_python)
+            self._words[MOVE] = ctypes.cast(self._move, ctypes.c_void_p).value or 0
 
     def send_at_once(self, data: bytes) -> bytes:
         return data
 
-    def _move(self, view: memoryview, way: int) -> None:
-        steps = (
-            compiled.tls.CompiledTls(self._tls) if compiled.tls and len(view) > _LARGE_BYTES else self._steps
+    def _move_in_python(self, _: int, address: int, size_bytes: int, way: int) -> int:
+        """For a Python whose OpenSSL cannot be reached. It takes the GIL for every record."""
+        view, ready = (
+            memoryview((ctypes.c_char * min(size_bytes, 16 << 10)).from_address(address)),
+            select.poll(),
         )
-        step, ready = steps.read if way == select.POLLIN else steps.write, select.poll()
-        ready.register(self._tls, way)
-        while view:
-            with self._turn:
-                count = step(view[:_TURN_BYTES])
-            if not count:
-                ready.poll(_POLL_MS)
-            view = view[count:]
+        ready.register(self._tls, select.POLLIN if way == READ else select.POLLOUT)
+        while True:
+            try:
+                with self._turn:
+                    return self._tls.recv_into(view) if way == READ else self._tls.send(view)
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                ready.poll(POLL_MS)
+            except OSError:
+                return -1
 
 
-def _joined(pieces: Sequence[memoryview]) -> list[memoryview]:
-    """Small pieces are copied together, which costs less than a system call for each."""
-    joined, small = [], bytearray()
-    for piece in pieces:
-        if len(piece) <= _LARGE_BYTES:
-            small += piece
-        else:
-            joined += [memoryview(small), piece]
-            small = bytearray()
-    return [piece for piece in (*joined, memoryview(small)) if piece]
+async def open_tls(sock: socket.socket, context: ssl.SSLContext, *, listening: bool) -> TlsChannel:
+    """Take over the socket. Raises `OSError` if TLS cannot be set up."""
+    channel = TlsChannel(sock, context, listening=listening)
+    shaking = compute(channel.shake_hands)
+    try:
+        await asyncio.wrap_future(shaking)
+    except BaseException:
+        channel.shut_down()
+        shaking.add_done_callback(lambda _: channel.close())
+        raise
+    return channel

@@ -1,4 +1,4 @@
-"""Listening sockets, the options of connections, and reading and writing with few turns at the GIL."""
+"""Listening sockets, the options of connections, and what TCP knows of a path."""
 
 import ctypes
 import errno
@@ -24,26 +24,14 @@ _EVERY_INTERFACE = "0.0.0.0"
 AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking a thread, or winning the GIL back.
 
 _libc = ctypes.PyDLL(None)  # Its functions keep the GIL.
-for _function in _libc.send, _libc.recv:
-    _function.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
-    _function.restype = ctypes.c_ssize_t
+_libc.send.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+_libc.send.restype = ctypes.c_ssize_t
 _NO_WAIT = int(socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
 
 
 def send_at_once(sock: socket.socket, data: bytes) -> bytes:
     """Send what fits into the socket, and return what is left. It never blocks or raises."""
     return data[max(_libc.send(sock.fileno(), data, len(data), _NO_WAIT), 0) :]
-
-
-def fill(sock: socket.socket, into: memoryview) -> None:
-    """Read from a blocking socket until `into` is full. Raises `OSError` if the connection ends first."""
-    if 0 < len(into) <= AT_ONCE_BYTES:
-        address = ctypes.byref(ctypes.c_char.from_buffer(into))
-        into = into[max(_libc.recv(sock.fileno(), address, len(into), _NO_WAIT), 0) :]
-    while into:
-        if not (count := sock.recv_into(into, 0, socket.MSG_WAITALL)):
-            raise ConnectionError("The peer has closed it.")
-        into = into[count:]
 
 
 def is_loopback(sock: socket.socket) -> bool:

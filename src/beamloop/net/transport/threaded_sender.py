@@ -31,7 +31,7 @@ _LINGER_S = 1.0
 class SendingConnection(StreamConnection):
     def __init__(self, peer: str, sock: socket.socket) -> None:
         super().__init__(peer)
-        self._socket = sock.dup()
+        self._socket, self._closing = sock.dup(), threading.Lock()
         self._loop = asyncio.get_running_loop()
         self._outbox: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
         self._unsent_bytes = 0
@@ -47,7 +47,8 @@ class SendingConnection(StreamConnection):
             pieces = wire.encode(message, payload, call)
             if not self._unsent_bytes and sum(map(len, pieces)) <= AT_ONCE_BYTES:
                 # What is left goes to the thread, which also finds out about a broken connection.
-                left = send_at_once(self._socket, b"".join(pieces))
+                with self._closing:
+                    left = send_at_once(self._socket, b"".join(pieces))
                 pieces = [memoryview(left)] if left else []
             if pieces:
                 self._count_unsent(sum(map(len, pieces)))
@@ -66,7 +67,7 @@ class SendingConnection(StreamConnection):
             self.resume_writing()
 
     def _shut_down(self) -> None:
-        with suppress(OSError):
+        with self._closing, suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
 
     def _write(self) -> None:
@@ -76,7 +77,8 @@ class SendingConnection(StreamConnection):
                     self._loop.call_soon_threadsafe(self._count_unsent, -sum(map(len, pieces)))
             finally:
                 self._shut_down()
-                self._loop.call_soon_threadsafe(self._socket.close)
+                with self._closing:
+                    self._socket.close()
 
 
 class _Lender:

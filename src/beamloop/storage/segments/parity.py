@@ -17,6 +17,7 @@ import numpy.typing as npt
 import xxhash
 
 from beamloop.net import compiled
+from beamloop.net.steps import Steps, in_steps
 from beamloop.net.wire import Buffer, as_bytes
 
 PAGE_BYTES = 4096  # A disk's sector.
@@ -33,10 +34,13 @@ _PAGE_BITS = 8 * PAGE_BYTES
 _Bytes = npt.NDArray[np.uint8]
 
 
-def _add_pages(runs: Sequence[_Bytes], groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]) -> None:
+@in_steps
+def _add_pages(
+    runs: Sequence[_Bytes], groups: _Bytes, first: int, checksums: npt.NDArray[np.uint64]
+) -> Steps[None]:
     """XOR each page of the runs into its group, beginning with page number `first`, and give its checksum."""
     if compiled.loops:
-        compiled.loops.add_pages(runs, groups, first, checksums)
+        yield compiled.loops.add_pages(runs, groups, first, checksums)
         return
     checksums[:] = np.array([it for pages in runs for it in _checksums_of(pages.ravel())], np.uint64)
     for pages in runs:
@@ -62,9 +66,12 @@ class Parity:
         """Queue parts, which count as added and must not change. The next `add` or `pack` does the work."""
         self._put_off.extend(parts)
 
-    def add(self, parts: Iterable[Buffer] = ()) -> None:
+    @in_steps
+    def add(self, parts: Iterable[Buffer] = ()) -> Steps[None]:
         self.add_later(parts)
-        with self._lock:
+        if not self._lock.acquire(blocking=False):
+            yield self._lock.acquire
+        try:
             runs: list[_Bytes] = []
             while self._put_off:
                 part = as_bytes(self._put_off.popleft())
@@ -75,8 +82,10 @@ class Parity:
                     self._rest += _take_pages(part[joined:], runs)
             if runs:
                 self._checksums.append(checksums := np.empty(sum(map(len, runs)), np.uint64))
-                _add_pages(runs, self._groups, self._n_pages, checksums)
+                yield from _add_pages.steps(runs, self._groups, self._n_pages, checksums)
                 self._n_pages += len(checksums)
+        finally:
+            self._lock.release()
 
     def pack(self) -> bytes:
         """The parity of all that has been added so far."""

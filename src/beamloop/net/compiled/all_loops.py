@@ -1,0 +1,17 @@
+"""What `compiled.loops` offers. Importing it compiles the loops, or loads them from numba's cache."""
+
+from beamloop.net.compiled.byte_loops import add_pages, checksums_of, read_spans
+from beamloop.net.compiled.file_loop import commit
+from beamloop.net.compiled.native import serve
+from beamloop.net.compiled.socket_loops import Receiving, move_plainly, sending
+
+__all__ = [
+    "Receiving",
+    "add_pages",
+    "checksums_of",
+    "commit",
+    "move_plainly",
+    "read_spans",
+    "sending",
+    "serve",
+]
