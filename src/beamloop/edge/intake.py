@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
-from beamloop.edge.packing import unpack, unpack_records, unpack_tags
+from beamloop.edge.packing import unpack, unpack_records, unpack_tags, with_values
 from beamloop.edge.protocol import (
     REDUCER_FAILED,
     DamagedOnTheWay,
@@ -83,6 +83,8 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
                 generation = live.generation
                 records = _reduce_in_time(live, block, packet.payload)
         unpack_tags(block, records.rows)
+        if block.values:
+            records = with_values(block, records)
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except NotRecalled as lacking:

@@ -51,6 +51,7 @@ from beamloop.edge.settings.in_force import AskInForce
 from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.edge.settings.setup_transfer import SetupServer
 from beamloop.edge.settings.setups import SetupSaver, require_storable
+from beamloop.edge.values_gate import ValuesGate
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused
 from beamloop.model.records import Kind, Records
 from beamloop.net import compiled
@@ -127,6 +128,7 @@ class Edge:
         self._live, self._ring = live, live.ring
         live.followers.tell = self._answer_all
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
+        self.values_gate = ValuesGate(host, cluster, storage)
         self._saving: dict[_Save, None] = {}  # Oldest first.
         self._credits, self._disks_short_until = Credits(), 0.0
         self._senders: list[_Sender] = []
@@ -197,6 +199,8 @@ class Edge:
                 elif block.records is None:
                     self._reject(sender, block)
                 else:
+                    if block.records.values:
+                        block = replace(block, records=self.values_gate.passed(block.records))
                     self._waiting.append((sender, block))
                     self._unsaved_bytes += len(block.records.bulk)
                     self._arrived.set()
@@ -256,7 +260,7 @@ class Edge:
 
     def health(self, reducer_alarms: list[str]) -> Health:
         (reason, rejected_at), deferred = self._rejection, len(self._storage.writer.deferred)
-        alarms = self._storage.alarms() + reducer_alarms
+        alarms = self._storage.alarms() + reducer_alarms + self.values_gate.alarms()
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
         if self.listening and self._host.now() > self._wide_at + NARROW_ALARM_AFTER_S:
@@ -305,7 +309,7 @@ class Edge:
         pieces: list[Records] = [block.records for _, block in batch]
         try:
             await self._storage.writer.save(
-                [Records(Kind.ROWS, it.run, it.rows, it.details) for it in pieces]
+                [Records(Kind.ROWS, it.run, it.rows, it.details, values=it.values) for it in pieces]
             )
         except BeamloopError as error:
             log.debug("%s refused rows: %s", self._host.name, error)
@@ -459,7 +463,9 @@ async def run(
         tasks.create_task(live.run())
         tasks.create_task(hand_over.run())
         tasks.create_task(paths.run())
+        tasks.create_task(edge.values_gate.run())
         await live.started.wait()
+        await edge.values_gate.wait()
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())
