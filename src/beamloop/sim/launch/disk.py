@@ -8,12 +8,14 @@ import errno
 import os
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from random import Random
 
-from beamloop.net.disk import PAGE_BYTES, FolderDisk
+from beamloop.net.disk import PAGE_BYTES, FolderDisk, append_and_sync
 from beamloop.net.scheduling import waiting_for_device
+from beamloop.net.steps import Steps
 from beamloop.net.wire import Buffer
 from beamloop.sim.launch.conditions import Conditions
 
@@ -30,15 +32,25 @@ class FaultyDisk(FolderDisk):
     def append(self, name: str, *parts: Buffer) -> None:
         self._check_write()
         if name not in self._known:
-            self._known.add(name)
-            self._note(name, _NEVER_SYNCED)
+            self._note_new(name)
         super().append(name, *parts)
 
     def sync(self, name: str) -> None:
-        size = os.stat(self._path(name)).st_size  # noqa: PTH116
+        size = self._size_of(name)
         self._wait_for_sync()
         super().sync(name)
         self._note(name, size)
+
+    def commit(self, name: str, parts: Sequence[memoryview]) -> Steps[None]:
+        """Unless it is slowed down, it writes as a real disk does."""
+        if self._conditions().sync_ms:
+            yield from append_and_sync(self, name, parts)
+            return
+        self._check_write()
+        if name not in self._known:
+            yield partial(self._note_new, name)
+        yield from super().commit(name, parts)
+        yield lambda: self._note(name, self._size_of(name))
 
     def replace(self, name: str, *parts: Buffer) -> None:
         self._check_write()
@@ -83,6 +95,13 @@ class FaultyDisk(FolderDisk):
                 time.sleep(sync_ms / 1000)
         if self._conditions().disk_error:
             raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    def _size_of(self, name: str) -> int:
+        return os.stat(self._path(name)).st_size  # noqa: PTH116
+
+    def _note_new(self, name: str) -> None:
+        self._known.add(name)
+        self._note(name, _NEVER_SYNCED)
 
     def _note(self, name: str, durable_bytes: int) -> None:
         self._journal.write(f"{durable_bytes} {name}\n".encode())
