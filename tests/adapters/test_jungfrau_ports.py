@@ -129,3 +129,22 @@ def test_ports_in_step_are_not_masked_by_lone_flashes_or_by_crystals_that_stay_i
     for number, flashes in enumerate(seen.astype(int).tolist()):
         lockstep.note(number, flashes)
         assert not lockstep.masked
+
+
+@pytest.mark.parametrize("hit_rate", [0.02, 0.6])
+def test_a_sample_of_flashes_will_do_only_while_the_ports_are_known_to_be_in_step(hit_rate):
+    lockstep, hits = Lockstep(4), (np.random.default_rng(3).random(20_001) < hit_rate).astype(int).tolist()
+
+    def in_step_after_each(numbers, late):
+        for number in numbers:
+            is_watched = not lockstep.in_step or number % 2200 < 200
+            lockstep.note(
+                number, [hits[number + late], hits[number], hits[number], 0] if is_watched else [-1] * 4
+            )
+            yield lockstep.in_step
+
+    assert list(in_step_after_each(range(3000), late=0))[-1]
+    assert not list(in_step_after_each(range(3000, 17_000), late=1))[-1]
+    assert lockstep.masked == {0}
+    lockstep.begin()
+    assert not any(in_step_after_each(range(17_000, 20_000), late=1))

@@ -80,7 +80,7 @@ class Hutch(Beamline):
             ring.claim, ring.clear_at[:] = lambda place: True, math.inf
             ports = [PortReader(ring, port, pipes[port].extend, host.now) for port in PORTS]
             self.machines[place] = SimpleNamespace(ring=ring, ports=ports, now=host.now)
-            turns = Turns(host, counters, place) if len(counters) > 1 else None
+            turns = Turns(host, counters, place, len(PORTS)) if len(counters) > 1 else None
             coordinator = Coordinator(host, ring, [partial(emptied, pipe) for pipe in pipes], turns)
             sources = [RingSource(ring, lane, coordinator.answer).fetch for lane in range(2)]
             options = {"place": place, "first_lane": first_lane} | (

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.test_jungfrau_stream import Hutch, in_hutch, with_stand_in_reducers
+from beamloop.adapters.sls.flashes import Flashes
+from tests.adapters.test_jungfrau_stream import Hutch, in_hutch, whole, with_stand_in_reducers
 
 MACHINES = "gateway", "second", "third"
 
@@ -75,3 +76,23 @@ async def test_a_machine_that_is_held_up_over_two_starts_saves_its_frames_under_
     hutch.world.resume("second")
     assert await hutch.counts_when_final() == [[60, 60]] * 2
     assert hutch.numbers == {shot: shot % 60 for shot in range(120)}
+
+
+@pytest.mark.parametrize(("late", "dead"), [(1, None), (1, "third"), (0, None)])
+@in_hutch
+async def test_the_machines_together_notice_a_module_that_is_a_shot_out_of_step(
+    hutch, monkeypatch, late, dead
+):
+    def has_one(_, pixels, settings):
+        shot, port = divmod(int(pixels[0, 0]), 4)
+        return int((shot + late * (port == 2)) % 10 == 0)
+
+    monkeypatch.setattr(Flashes, "has_one", has_one)
+    if dead:
+        hutch.world.power_loss(dead)
+    await hutch.acquire(500)
+    assert await hutch.counts_when_final() == [[len(hutch.stored), 500]]
+    last_shots = [shot for shot in hutch.stored if shot >= 400]
+    assert {shot % 3 for shot in set(range(500)) - hutch.stored.keys()} == ({2} if dead else set())
+    assert all(hutch.masked.get(shot) == (whole(2) if late else None) for shot in last_shots)
+    assert ("port 2 is masked, since hits show" in hutch.warnings) == bool(late)

@@ -9,6 +9,8 @@ import msgspec
 from beamloop.model.header import DetectorHeader
 from beamloop.net.wire import Message
 
+UNIQUE_START = 1  # In place of a random number, for an arming whose key no other has.
+
 
 class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     """Some messages of one series, as one receiver saw them. Telling it twice is harmless."""

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from beamloop.adapters.gateway.lateness import UNKNOWN_DELAY_S
 from beamloop.adapters.gateway.messages import End, Fetch, Image, Parsed, Pixels, Start, Unassembled
 from beamloop.adapters.gateway.overload import Overload
-from beamloop.adapters.gateway.protocol import ReportSightings, SeriesKnown, Sighting
+from beamloop.adapters.gateway.protocol import UNIQUE_START, ReportSightings, SeriesKnown, Sighting
 from beamloop.adapters.gateway.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
@@ -247,7 +247,7 @@ class Receiver:
 
     def _sighting(self, group: list[Start | Image | End]) -> Sighting:
         if isinstance(first := group[0], Start):
-            start = 1 if first.is_unique else self._host.random.getrandbits(62) + 1
+            start = UNIQUE_START if first.is_unique else self._host.random.getrandbits(62) + 1
             saturation = first.saturation_value if first.saturation_value > 0 else math.inf
             return Sighting(
                 first.key,

@@ -19,6 +19,7 @@ from msgspec.structs import astuple, replace
 from beamloop.adapters.gateway.count import Count
 from beamloop.adapters.gateway.lateness import QUIET_S, UNKNOWN_DELAY_S, Lateness
 from beamloop.adapters.gateway.protocol import (
+    UNIQUE_START,
     Arming,
     BookCopy,
     Holders,
@@ -253,8 +254,8 @@ class SeriesRegister:
             entry.arming.listed_as = series_id(entry.arming.key, entry.arming.start)
         self._front = self._front if entry.overdue else entry
 
-    def _awake(self, now: float) -> list[_Progress]:
-        return [it for it in self._receivers.values() if it.heard_at >= now - _RECEIVER_SILENCE_S]
+    def _awake(self, now: float, silence_s: float = _RECEIVER_SILENCE_S) -> list[_Progress]:
+        return [it for it in self._receivers.values() if it.heard_at >= now - silence_s]
 
     def _catch_up(self, now: float) -> bool:
         """Returns whether every image of the listed series is counted."""
@@ -266,10 +267,13 @@ class SeriesRegister:
         return len(listed) < MAX_SERIES or any(it.run is not None for it in listed[1:])
 
     def _is_due(self, now: float) -> bool:
-        unlisted = self._entries[self._listed :]
-        return bool(unlisted) and all(
+        if not (unlisted := self._entries[self._listed :]):
+            return False
+        # A JUNGFRAU has no buffer, so the frames of the living cannot wait long for a receiver that may be dead.
+        silence_s = _UNFED_S if unlisted[0].arming.start == UNIQUE_START else _RECEIVER_SILENCE_S
+        return all(
             it.reached in unlisted or it.drained_at > unlisted[0].known_at + _IN_FLIGHT_S
-            for it in self._awake(now)
+            for it in self._awake(now, silence_s)
         )
 
     def _series(self, entry: _Entry, unsaved_from: int | None, now: float) -> Series:

@@ -53,12 +53,19 @@ class Acquisition(msgspec.Struct, frozen=True):
 class Acquisitions:
     """The acquisitions of one detector. `earlier` is the latest that this gateway knew before it started."""
 
-    def __init__(self, random: Random, earlier: Acquisition | None, layout: Layout, free: Free) -> None:
+    def __init__(
+        self,
+        random: Random,
+        earlier: Acquisition | None,
+        layout: Layout,
+        free: Free,
+        lockstep: Lockstep | None = None,
+    ) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
         self.recent = {self.latest.key: self.latest}  # By key.
         self.dead_modules = DeadModules(layout.rows)
         self._random, self._layout, self._free = random, layout, free
-        self.lockstep = Lockstep(layout.n_ports)
+        self.lockstep = lockstep or Lockstep(layout.n_ports)
         self._last: Position | None = None  # The highest that has been counted in the latest acquisition.
         self._last_time_s = 0.0
         self._accepted: Joined | None = None  # The latest frame that the joiner has accepted.

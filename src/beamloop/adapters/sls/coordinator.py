@@ -12,6 +12,7 @@ from typing import NamedTuple, NoReturn
 import msgspec
 import numpy as np
 
+from beamloop.adapters.gateway.serving import alongside
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
 from beamloop.adapters.sls.admission import Admission
 from beamloop.adapters.sls.buffer import FrameBuffer
@@ -48,7 +49,9 @@ class Coordinator:
         with suppress(OSError, msgspec.DecodeError):
             earlier = msgspec.msgpack.decode(host.disk.read(_ACQUISITION_FILE), type=Acquisition)
         self._host, self._ring, self._readers, self._turns = host, ring, readers, turns
-        self.acquisitions = Acquisitions(host.random, earlier, ring.layout, self._free)
+        self.acquisitions = Acquisitions(
+            host.random, earlier, ring.layout, self._free, turns.lockstep if turns else None
+        )
         self._noted = self.acquisitions.latest
         buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
         self._joining = Joining(ring, buffer, self.acquisitions)
@@ -83,7 +86,11 @@ class Coordinator:
         if lane in self._requests:
             self._give(lane)
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        async with alongside(*[self._turns.lockstep.run()] if self._turns else []):
+            await self._keep_dealing()
+
+    async def _keep_dealing(self) -> NoReturn:
         while True:
             now = self._host.now()
             # Reports from before these times are in the pipes by now, so the times are read first.

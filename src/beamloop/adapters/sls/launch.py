@@ -85,7 +85,7 @@ def run_gateway(
     shares = Shares(int((1 - _RING_SHARE) * buffer_bytes / len(lanes)), -(-cores // len(lanes)))
     host, pipes = host_in(cluster, f"gateway{lanes.start}"), [_pipe() for _ in addresses]
 
-    turns = Turns(host, counters, place) if stride > 1 else None
+    turns = Turns(host, counters, place, len(addresses)) if stride > 1 else None
 
     async def run_lanes(coordinator: Coordinator, task: lane_process.LaneTask) -> int:
         status = await run_child(lane_process.__name__, task, [ring.descriptor])

@@ -23,8 +23,9 @@ MISMATCHED = _MASKED.format(
     f"delay. {_BRING_IN_STEP}",
 )
 OUT_OF_STEP = (
-    "detector: port {} is masked, since hits show that it is a shot out of step with the others. Frames from just "
-    "before this hold another shot's pixels there. Synchronise the modules, or arm them all before the first trigger."
+    "detector: port {} is masked, since hits show that it is a shot out of step with the others. The frames of "
+    "the run in which it still has pixels hold another shot's there. Synchronise the modules, or arm them all before "
+    "the first trigger."
 )
 OUT_OF_ORDER = (
     "Port {} sends frames whose numbers the gateway has already passed, so they are not used. Either it is late, or "

@@ -11,7 +11,7 @@ An acquisition of fewer frames than machines can share a run with the next, if t
 
 import asyncio
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
@@ -21,6 +21,7 @@ from beamloop.adapters.files.sls_numbering import TICK_DRIFT
 from beamloop.adapters.sls.acquisitions import Acquisition
 from beamloop.adapters.sls.handover import Began, Ended, Handed, RingFrame, Trouble
 from beamloop.adapters.sls.header import AcquisitionId
+from beamloop.adapters.sls.shared_lockstep import AskFlashes, SharedLockstep
 from beamloop.errors import Refused, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
@@ -73,11 +74,12 @@ class _Known(msgspec.Struct):
 class Turns:
     """`counters` are the addresses of all machines, and `place` says which is this one."""
 
-    def __init__(self, host: Host, counters: Sequence[str], place: int) -> None:
+    def __init__(self, host: Host, counters: Sequence[str], place: int, n_ports: int) -> None:
         self._host, self._place, self._stride = host, place, len(counters)
         self._others = {
             other: Caller(host, address) for other, address in enumerate(counters) if other != place
         }
+        self.lockstep = SharedLockstep(n_ports, self._others.values())
         self._known: dict[str, _Known] = {}  # By this gateway's own key, oldest first.
         self._noted: dict[str, SharedRun] = {}  # The latest from before a restart.
         with suppress(OSError, msgspec.DecodeError):
@@ -86,6 +88,7 @@ class Turns:
 
     def add_routes(self, router: Router) -> None:
         router.call(OwnAcquisition, self._answer)
+        router.call(AskFlashes, lambda asked, _: self.lockstep.answer(asked))
 
     async def _answer(self, asked: OwnAcquisition, _: memoryview) -> SameAcquisition:
         for age, known in enumerate(reversed(self._known.values())):
@@ -94,11 +97,13 @@ class Turns:
                 return SameAcquisition(known.first_number, known.run, self._highest_serial)
         return SameAcquisition(None, None, self._highest_serial)
 
-    async def shared(self, messages: list[Handed], acquisitions: Mapping[str, Acquisition]) -> list[Handed]:
-        """The same messages, with the keys and numbers that all machines use."""
+    async def shared(self, messages: list[Handed], acquisitions: dict[str, Acquisition]) -> list[Handed]:
+        """The same messages, with the keys and numbers that all machines use. The latest acquisition comes last."""
         for message in messages:
             if isinstance(message, RingFrame) and message.key not in self._known:
                 await self._settle(acquisitions[message.key], message)
+        if (latest := self._known.get(next(reversed(acquisitions)))) and latest.run:
+            self.lockstep.run_key = latest.run.key
         shared: list[Handed] = []
         for message in messages:
             if isinstance(message, Trouble):
