@@ -65,6 +65,22 @@ def test_a_frame_that_is_saved_twice_counts_once_and_yield_is_unknown_without_an
     hutch.run(story)
 
 
+def test_old_frames_that_arrive_late_stay_out_of_a_glimpse_of_new_ones():
+    hutch = Hutch()
+
+    async def story():
+        hutch.beam_on = False
+        await asyncio.sleep(2)
+        backlog = np.arange(RATE_HZ)
+        await hutch.log.save(frame_records(backlog, run=2, hit=True))
+        await hutch.log.save(frame_records(5 * RATE_HZ + backlog[: RATE_HZ // 2], run=2, hit=False))
+        await asyncio.sleep(0.2)
+        seen = await glimpse(hutch)
+        assert (seen.frames, seen.hit_rate) == (RATE_HZ // 2, 0)
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("store_is_away", [False, True])
 @pytest.mark.parametrize(("run", "first"), [(1, 10**9), (3, 0), (10**6, 0)])
 def test_frames_under_numbers_that_a_sender_has_made_up_stay_out(run, first, store_is_away):

@@ -40,6 +40,7 @@ SPAN_S = 1.0
 MAX_KEPT_S = (
     8.0  # Of frames at the declared rate. Beyond it, as while catching up, the earliest to arrive go.
 )
+AHEAD_SHARE = 0.05  # The newest second ends before this share of the frames, which may be strays.
 REUSE_FOR_S = 0.3
 MAX_HITS_SAMPLED = 128
 INDEX_FOR_S = 0.1
@@ -117,7 +118,7 @@ class Glimpses:
             return _NO_FRAMES
         times, lots = zip(*((at, lot.records) for _, lot, at in self._arrived), strict=True)
         rate_hz = (epoch and epoch.rate_hz) or self._ledger_state.join.grid.rate_hz
-        frames = self._without_strays(_distinct_frames(lots), rate_hz)[-math.ceil(SPAN_S * rate_hz) :]
+        frames = _newest(self._without_strays(_distinct_frames(lots), rate_hz), math.ceil(SPAN_S * rate_hz))
         if not len(frames):
             return _NO_FRAMES
         hits = frames[frames["hit"] & frames["beam"]]
@@ -209,3 +210,12 @@ def _distinct_frames(lots: Sequence[Records]) -> Table:
     frames["hit"], frames["beam"] = rows["flags"] & RowFlag.HIT.value != 0, ~(rows["monitor"] <= 0)
     frames = frames[np.lexsort((frames["frame"], frames["run"]))]
     return frames[np.r_[True, (np.diff(frames["run"]) != 0) | (np.diff(frames["frame"]) != 0)]]
+
+
+def _newest(frames: Table, count: int) -> Table:
+    """Those among the detector's newest `count` frames. Frames that arrive late may be of an earlier setting."""
+    if not len(frames):
+        return frames
+    steps = np.where(np.diff(frames["run"]) == 0, np.diff(frames["frame"]), 1)
+    places = np.r_[0, np.cumsum(steps, dtype=float)]
+    return frames[places > np.quantile(places, 1 - AHEAD_SHARE, method="lower") - count][-count:]
