@@ -218,4 +218,4 @@ def _newest(frames: Table, count: int) -> Table:
         return frames
     steps = np.where(np.diff(frames["run"]) == 0, np.diff(frames["frame"]), 1)
     places = np.r_[0, np.cumsum(steps, dtype=float)]
-    return frames[places > np.quantile(places, 1 - AHEAD_SHARE, method="lower") - count][-count:]
+    return frames.compress(places > np.quantile(places, 1 - AHEAD_SHARE, method="lower") - count)[-count:]
