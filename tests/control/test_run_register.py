@@ -8,7 +8,8 @@ import pytest
 
 from beamloop.config.cluster import Node
 from beamloop.control.instrument import Series
-from beamloop.control.log.run_register import RunRegister, RunReplica
+from beamloop.control.log import run_register
+from beamloop.control.log.run_register import SERIES_KEPT, RunRegister, RunReplica
 from beamloop.errors import Unreachable
 from beamloop.net.calls import Router
 from beamloop.sim.virtual.world import World
@@ -127,5 +128,53 @@ def test_series_get_runs_with_one_node_dead_and_one_that_cannot_write():
             await asyncio.sleep(1)
             runs.update(await runs_of(a, name))
         assert len(runs) == 6
+
+    tell(story)
+
+
+def test_runs_that_were_left_out_are_known_after_many_later_series_and_a_lost_disk():
+    async def story(world, a, _):
+        given = await runs_of(a, "p") + await runs_of(a, "q", used_up_to=9)
+        given += await runs_of(a, map(str, range(2 * SERIES_KEPT)))
+        world.kill("edge0")
+        world.disks["edge0"].restore({})
+        world.start("edge0")
+        given += await runs_of(a, "r")
+        assert await a.never_given(range(1, 200)) == {*range(1, 200)} - {*given}
+
+    tell(story)
+
+
+def test_a_run_that_only_some_nodes_have_entered_was_given():
+    async def story(world, a, _):
+        await runs_of(a, "p")
+        world.partition(["a", "edge0", "edge1"], ["edge2", "edge3"])
+        [run] = await runs_of(a, "q")
+        world.heal()
+        await asyncio.sleep(5)
+        await runs_of(a, "r")
+        assert await a.never_given(range(1, run + 1)) == {*range(2, run)}
+
+    tell(story)
+
+
+def test_a_register_that_begins_late_says_nothing_of_earlier_runs():
+    """As after an upgrade, or the loss of every edge disk."""
+
+    async def story(_, a, b):
+        assert await a.never_given([7]) == set()
+        await b.tell_used_runs(20, {"p": 3, "q": 20})
+        assert await a.never_given([7, 21]) == {21}
+
+    tell(story)
+
+
+def test_a_node_forgets_the_oldest_gaps_and_then_says_nothing_of_them(monkeypatch):
+    monkeypatch.setattr(run_register, "GAPS_KEPT", 2)
+
+    async def story(_, a, __):
+        for run in (10, 20, 30, 40):
+            await a.tell_used_runs(run, {str(run): run})
+        assert await a.never_given([15, 20, 25, 30, 35]) == {25, 35}
 
     tell(story)

@@ -449,3 +449,32 @@ def test_the_series_of_a_long_outage_keep_the_runs_that_their_counter_has_forgot
         assert [it.run for it in bench.instrument.armings] == runs
 
     bench.run(story)
+
+
+async def skip_by_a_restart(bench):
+    for name in (everything := ["store0", "edge0", "edge1", "edge2", *AWAY[1]]):
+        bench.world.power_loss(name)
+    await asyncio.sleep(5)
+    for name in everything:
+        bench.world.start(name)
+
+
+async def skip_by_a_dead_home(bench):
+    for name in ("edge2", "edge3"):
+        bench.world.kill(name)
+
+
+@pytest.mark.parametrize(("skip", "edges"), [(skip_by_a_restart, 3), (skip_by_a_dead_home, 4)])
+def test_stray_frames_under_a_run_that_is_left_out_get_no_epoch(skip, edges):
+    bench = Bench(edges=edges)
+    bench.check = lambda: None  # The count of the first run is lost with the hutch.
+
+    async def story():
+        await asyncio.sleep(1)
+        await save_frames(bench, [2])
+        await skip(bench)
+        await arm(bench, each_s=8)
+        assert bench.instrument.armings[-1].run > 2
+        assert {it.run for it in bench.map.epochs} == {it.run for it in bench.instrument.armings}
+
+    bench.run(story)

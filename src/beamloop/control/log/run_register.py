@@ -10,11 +10,14 @@ nodes, as saving a frame does, and no store, agent or clock.
 - Folders that were put back from a backup lack later runs. So no run is given until the asker or one of the nodes has
   heard an agent's *floor* since its process began.
 - A node's floor lapses when a run is counted that it has not heard of.
+- Nodes also remember which runs were left out. Frames under such a run come from a sender that made it up.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
+from itertools import pairwise
 
 import msgspec
 
@@ -32,6 +35,7 @@ FILE = "runs"
 COPIES = 2
 SERIES_KEPT = 64  # The newest counted ones, besides all that are not. The agent remembers as many.
 TIMES_KEPT = 1024
+GAPS_KEPT = 256  # Ranges of runs that were left out. A node no longer knows about the runs before these.
 TIMEOUT_S = 2.0
 PATIENCE_S = 0.1  # For more answers than are needed, from nodes that answered the last time.
 _TRIES = 8
@@ -45,6 +49,7 @@ class AskRun(Message, frozen=True):
     runs: dict[str, int] = {}  # Valid ones. An agent repeats those of its newest series.
     enter: int = 0  # The run to give the series.
     in_place_of: int = 0  # An entry of it that never became valid.
+    about: list[int] = []  # Runs under which frames were found.
 
 
 class KnownRun(Message, frozen=True):
@@ -55,6 +60,7 @@ class KnownRun(Message, frozen=True):
     runs: dict[str, int]
     is_valid: bool = False  # It has been told so of `run`.
     entered_unix_s: dict[int, float] = {}  # By run.
+    was_given: dict[int, bool] = {}  # For those runs of `about` that it can tell.
 
 
 class NoRegister(Unreachable):
@@ -65,13 +71,33 @@ class _Entries(msgspec.Struct, frozen=True):
     highest: int = 0
     runs: dict[str, int] = {}  # By series, oldest first.
     entered_unix_s: dict[int, float] = {}  # By run. Not of those that this node was told of afterwards.
+    complete_from: int = 0  # `left_out` begins at this run. 0 for a node that has entered none yet.
+    left_out: tuple[tuple[int, int], ...] = ()  # Each is a first run and an end, in order.
+
+    def was_given(self, run: int) -> bool | None:
+        if run in self.runs.values():
+            return True
+        if not 0 < self.complete_from <= run:
+            return None
+        return run <= self.highest and not any(first <= run < end for first, end in self.left_out)
 
     def with_runs(self, more: dict[str, int], counted_run: int, without: int = 0) -> "_Entries":
         kept = {name: run for name, run in self.runs.items() if run != without}
         runs = sorted((more | kept).items(), key=lambda it: (it[1], it[0]))
         newest = dict(runs[-SERIES_KEPT - sum(run > counted_run for _, run in runs) :])
         times = {run: self.entered_unix_s[run] for run in newest.values() if run in self.entered_unix_s}
-        return _Entries(max([self.highest, *more.values()]), newest, times)
+        highest = max([self.highest, *more.values()])
+        open_gaps = [*self.left_out, (self.highest + 1, highest)] if self.complete_from else []
+        given = sorted(more.values())
+        gaps = [part for gap in open_gaps for part in _between(given, *gap)]
+        complete_from = gaps[-GAPS_KEPT - 1][1] if len(gaps) > GAPS_KEPT else self.complete_from or highest
+        return _Entries(highest, newest, times, complete_from, tuple(gaps[-GAPS_KEPT:]))
+
+
+def _between(given: list[int], first: int, end: int) -> list[tuple[int, int]]:
+    """The ranges that these sorted runs leave of one range."""
+    fences = [first - 1, *given[bisect_left(given, first) : bisect_left(given, end)], end]
+    return [(low + 1, high) for low, high in pairwise(fences) if low + 1 < high]
 
 
 class RunReplica:
@@ -127,6 +153,7 @@ class RunReplica:
                 told,
                 0 < run == chosen_run(request, self._valid),
                 dict([*entries.entered_unix_s.items()][-SERIES_KEPT:]),
+                {it: given for it in request.about if (given := entries.was_given(it)) is not None},
             )
 
     def _load(self) -> _Entries:
@@ -166,6 +193,16 @@ class RunRegister:
     async def newest_series(self) -> list[str]:
         """The ids of those that have runs. Raises `Unreachable` unless two nodes answer."""
         return list({name: None for it in (await self._ask(AskRun())).values() for name in it.runs})
+
+    async def never_given(self, runs: Collection[int]) -> set[int]:
+        """Those that a node knows were left out, and that no node has entered.
+
+        Raises `Unreachable` unless two nodes answer.
+        """
+        answers = (await self._ask(AskRun(about=list(runs)))).values()
+        entered = {run for it in answers for run in it.runs.values()}  # Release 0.6 tells only these.
+        entered |= {run for it in answers for run, given in it.was_given.items() if given}
+        return {run for it in answers for run in it.was_given} - entered
 
     async def run_for(self, series: Named, above: int, used_up_to: int | None) -> int:
         """The series' run. A new one lies above `above`, and above the `used_up_to` that an agent has given, if any

@@ -3,7 +3,7 @@
 Only their saved frames tell of them, so each begins at the lowest of those, or at 0 for a gateway, and its end is never
 known. The runs that the map is about to pass are searched first. Frames can be saved at any time, so those that it has
 passed are searched again and again, and what turns up there gets an epoch *out of turn*. So is the rest of the
-current run, if the counter has forgotten that one.
+current run, if the counter has forgotten that one. Frames under a run that the register never gave out are strays.
 """
 
 import asyncio
@@ -201,14 +201,22 @@ class ForgottenSeries:
         last_run = 0 if of_own_past else self._sequencer.other_past.last_run
         if any(run <= last_run for run in spans) and await self._has_one_past():
             last_run = 0
+        strays = set[int]() if of_own_past else await self._made_up(spans.keys())
         from_zero = any(map(is_of_a_stream, self._sequencer.head.runs))
         return [
             Series(
                 f"{FORGOTTEN}{run}", 0 if from_zero else low, high + 1, run, may_grow=True, remembered=True
             )
             for run, (low, high) in sorted(spans.items())
-            if low < HIGHEST_FIRST_FRAME and run > last_run
+            if low < HIGHEST_FIRST_FRAME and run > last_run and run not in strays
         ]
+
+    async def _made_up(self, runs: Collection[int]) -> set[int]:
+        """While the register is away, all count as such. The next search finds them again."""
+        try:
+            return await self._register.never_given(runs) if runs else set()
+        except Unreachable:
+            return set(runs)
 
     async def _has_one_past(self) -> bool:
         """The runs left out at a restart of the whole hutch count only if the archive shows no other past."""
