@@ -38,6 +38,7 @@ WAIT_FOR_ALL_S = 0.3
 GIVE_UP_S = 10.0  # Without progress. The log of a whole shift takes longer to read.
 RETRY_S = 0.05
 REMEMBERED_ENTRIES = 500  # Of those that the store holds. It forgets older ones when it has twice as many.
+_BEFORE_ALL: Place = (0, 0, 0)  # The records of other authors count here, so they are forgotten first.
 _ENTRIES_A_TURN = 500  # Then the other tasks run: an agent must renew its lease while it reads.
 
 
@@ -217,7 +218,9 @@ class ControlLog:
                 for count, (batch, records) in enumerate(delivery.batches, 1):
                     if count % _ENTRIES_A_TURN == 0:
                         await asyncio.sleep(0)
-                    if records.run == Author.AGENT and batch not in self._read:
+                    if records.run != Author.AGENT:
+                        self._batches.setdefault(_BEFORE_ALL, BatchSet()).add(batch)
+                    elif batch not in self._read:
                         self._take(records, batch)
                     self._read.add(batch)
                 if delivery.caught_up:
