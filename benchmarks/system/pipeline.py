@@ -53,11 +53,29 @@ def drill(options, table):
         ran = subprocess.run([*command, "--store", options.store], capture_output=True, text=True)
         if not Path(folder, "report.json").exists():
             sys.exit(ran.stdout[-2000:] + ran.stderr[-2000:])
-        report = json.loads(Path(folder, "report.json").read_text())
+        report = json.loads(Path(folder, "report.json").read_text()) | {"by_second": by_second(Path(folder))}
     for check in report["checks"]:
         if check["status"] == "failed":
             print(f"  FAILED {check['name']}: {check['detail'][:200]}")
     return report
+
+
+def by_second(folder):
+    """For the frames of each second, the ms until they were acknowledged and until a viewer saw as many, at p99."""
+    truth = np.load(folder / "truth.npy")
+    truth = np.sort(truth[~np.isnan(truth["acked_t"])], order="t")
+    lines = [json.loads(line) for line in (folder / "results.jsonl").read_text().splitlines()]
+    included, seen = {}, [(0.0, 0)]
+    for line in (it for it in lines if it["viewer"] == lines[0]["viewer"]):
+        included[line["result"]["epoch"]] = line["result"]["edge"]["coverage"]["included"]
+        seen.append((line["t"], sum(included.values())))
+    times, counts = np.array(seen).T
+    seen_t = times[np.searchsorted(counts, np.arange(len(truth)) + 1).clip(max=len(times) - 1)]
+    waits_ms, seconds = 1000 * (np.array([truth["acked_t"], seen_t]) - truth["t"]), truth["t"].astype(int)
+    return " ".join(
+        "{:.0f}/{:.0f}".format(*np.percentile(waits_ms[:, seconds == it], 99, axis=1))
+        for it in np.unique(seconds)
+    )
 
 
 def latency(report):

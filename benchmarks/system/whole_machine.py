@@ -29,6 +29,7 @@ from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth, frame_info
 from beamloop.sim.scenario import Scenario
 from beamloop.sim.site import Secrets, scenario_nodes, write_site
+from benchmarks.storage.pixel_trace import core_times_s
 from benchmarks.system.pipeline import drill, latency, scenario
 
 POOL_FRAMES, BLOCK_FRAMES, BARE_S = 100, 4, 8
@@ -102,7 +103,7 @@ def bare_rate(options):
 
 
 def seconds_by_role(pid="self"):
-    """Processor time of the drill and of the processes that it has started."""
+    """How long the drill's processes ran, waited for a core, and ran their event loops. For "all", the host took it."""
     seconds = Counter()
     for listing in Path(f"/proc/{pid}/task").glob("*/children"):
         with suppress(OSError):
@@ -111,12 +112,15 @@ def seconds_by_role(pid="self"):
                 role = "lane" if "beamloop.sim.beamline" in words else "drill" if pid == "self" else "other"
                 if "beamloop.sim.launch" in words:
                     role = re.sub(r"\d+$", "", words[words.index("beamloop.sim.launch") + 3])
-                fields = Path(f"/proc/{child}/stat").read_text().rsplit(")", 1)[1].split()
-                seconds[role] += (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+                for task in Path(f"/proc/{child}/task").iterdir():
+                    ran_ns, waited_ns, _ = map(int, (task / "schedstat").read_text().split())
+                    seconds[role, "ran"] += ran_ns / 1e9
+                    seconds[role, "waited"] += waited_ns / 1e9
+                    seconds[role, "loop"] += ran_ns / 1e9 * (task.name == child)
                 seconds += seconds_by_role(child)
-    ticks = Path("/proc/stat").read_text().split()
     if pid == "self":
-        seconds["idle"], seconds["steal"] = (int(ticks[place]) / os.sysconf("SC_CLK_TCK") for place in (4, 8))
+        busy_s, stolen_s = core_times_s(os.sched_getaffinity(0))
+        seconds["all", "ran"], seconds["all", "waited"] = busy_s, stolen_s
     return seconds
 
 
@@ -136,8 +140,15 @@ def held(options, rate_hz):
     )
     print(
         f"{rate_hz} frames/s: {'held' if report['passed'] else 'failed'}, saved {figures['saved_frames_per_s']:.0f}, "
-        f"acknowledged {waits} ms, {latency(report)}\n  cores:",
-        ", ".join(f"{role} {seconds / span_s:.1f}" for role, seconds in used.most_common()),
+        f"acknowledged {waits} ms, {latency(report)}\n  p99 by second, acknowledged/seen: {report['by_second']}",
+        "\n  cores (on the loop, waiting):",
+        ", ".join(
+            "{} {:.1f} ({:.1f}, {:.1f})".format(
+                role, *(used[role, it] / span_s for it in ("ran", "loop", "waited"))
+            )
+            for (role, kind), seconds in used.most_common()
+            if kind == "ran" and seconds > 0.1 * span_s
+        ),
         flush=True,
     )
     return report["passed"]

@@ -4,6 +4,7 @@ from scipy import stats
 from scipy.spatial.distance import pdist
 
 from beamloop.science.cell import Cell, cell_parameters
+from beamloop.sim.physics import canvases
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import MOVING, Truth
 from beamloop.sim.scenario import parse_scenario
@@ -198,6 +199,26 @@ def test_large_frames_are_the_same_when_sent_as_a_list():
     assert isinstance(images, list)
     assert 0 < np.count_nonzero(frames["crystals"]) < len(frames)
     assert np.array_equal(images, camera.render(frames))
+
+
+@pytest.mark.parametrize("most_bytes", [3 << 20, 1 << 30])
+def test_a_hit_keeps_no_spot_of_an_earlier_one_and_stays_as_it_is_while_any_view_of_it_is_held(
+    monkeypatch, most_bytes
+):
+    monkeypatch.setattr(canvases, "_MOST_BYTES", most_bytes)
+    truth = truth_of("""
+        detector.shape = [1024, 512]
+        detector.pixel_mm = 0.1
+        sample.hit_prob = 0.8
+        event = [{ at_s = 0, for_s = 9, kind = "ice", frame_prob = 0.1 }]
+    """)
+    camera, held = Camera(truth, SMALL_POOL), []
+    camera.warm_up_to_send()
+    for first in range(0, 240, 4):
+        frames = truth.frames(first, first + 4)
+        held = [*held[-2:], ([image.ravel()[1:] for image in camera.render_to_send(frames)], frames)]
+        views, oldest = held[0]
+        assert np.array_equal(views, camera.render(oldest).reshape(4, -1)[:, 1:])
 
 
 def test_a_distance_error_moves_the_spots_and_not_the_geometry():

@@ -26,6 +26,7 @@ from beamloop.science.coding.counts import MASKED as MASKED
 from beamloop.science.coding.counts import Band, Hidden, count_photons, new_band, new_hidden
 from beamloop.science.coding.hidden import lay_out
 from beamloop.science.coding.rans import SIDE
+from beamloop.science.coding.sealing import CHECKSUM_BYTES, sealed
 from beamloop.science.coding.symbols import Unpacked, depth_for, pack_band, symbol_bytes
 from beamloop.science.coding.tables import plain_bits, sampling_error_bits
 from beamloop.science.coding.tiles import Encoder, begin, encode_band, finish
@@ -148,19 +149,22 @@ class Compressor:
                 )
             else:
                 bodies = _compressed(self._for_symbols, views + hidden_views)
+            unsealed = list[tuple[bytes, int, int]]()
             for body, (start, middle, stop, end, least_bytes, *sizes) in zip(
                 list(islice(bodies, count)), parts, strict=True
             ):
                 under_mask = hidden.part_from(next(bodies)) if end > stop else b""
                 if in_tiles:
-                    blob = tiles.blob(self._shape, tiles.STATES, sizes, body, data[start:middle], under_mask)
-                    size = len(blob) - len(under_mask)
+                    head = tiles.head(self._shape, tiles.STATES, sizes, body, under_mask)
+                    size = len(head) - len(under_mask) + middle - start + CHECKSUM_BYTES
                     if not max(nearly_empty, len(body) / _LARGE_LIST) < size <= _TOLERANCE * least_bytes:
-                        doubted.append(len(blobs))
+                        doubted.append(len(blobs) + len(unsealed))
+                    unsealed.append((head, start, middle))
                 else:
                     head = symbols.HEADER.pack(symbols.VERSION, sizes[0], self._module_map.size, sizes[1])
-                    blob = symbols.with_hidden(head + body, under_mask)
-                blobs.append(blob)
+                    blobs.append(symbols.with_hidden(head + body, under_mask))
+            if unsealed:
+                blobs += sealed(unsealed, work.data)
         return blobs, doubted
 
 

@@ -135,15 +135,13 @@ class Outbox:
 
     def assign(self, idle: Iterable[Channel], now: float) -> list[Assignment]:
         """A block for each of these channels that should send one now. From here on those count as sent."""
-        held = self.held
-        if not (
-            held.for_node or held.records or (held.raw and (not self.reducing or self.reducer_behind(now)))
-        ):
+        held, with_raw = self.held, self._has_raw_to_send(now)
+        if not (with_raw or held.records):
             return []
         takers, assigned = self._takers(now), []
         best = min(takers, default=HOME)
         for channel in sorted(idle, key=attrgetter("node", "number")):
-            if channel.node not in takers or now < channel.paused_until:
+            if channel.node not in takers or now < channel.paused_until or (channel.number and not with_raw):
                 continue
             spare = channel.node != best
             if channel.sent_bytes < channel.credit_bytes and (block := self._take(channel, best, now)):
@@ -286,6 +284,12 @@ class Outbox:
         """For how long its node has shown no progress with second copies."""
         return now - max(self._saved_at[channel.node], channel.heard_at if channel.credit.busy else -math.inf)
 
+    def _has_raw_to_send(self, now: float) -> bool:
+        if self.held.for_node or not (self.held.raw and self.reducing):
+            return bool(self.held.for_node or self.held.raw)
+        first_channels = (channel for channel in self.channels if not channel.number)
+        return self.reducer_behind(now) and any(self._worth_sending_raw(it, now) for it in first_channels)
+
     def _takers(self, now: float) -> set[int]:
         """If nobody can do better, a late home keeps getting new blocks, and is busy once its disk wakes."""
         channels = self.channels
@@ -358,10 +362,12 @@ class Outbox:
     def _worth_sending_raw(self, channel: Channel, now: float) -> bool:
         """On the lane's own machine a large block costs more raw. One of small frames may use cores that lie idle."""
         raw = self.held.raw
-        if channel.troubled or not self.reducer_behind(now) or self.in_doubt_from(raw.oldest):
-            return False
         frames = 1 if self.threads + 1 <= channel.credit.cores else len(raw.oldest.info)
-        return not channel.same_machine or self.frame_bytes * frames <= SMALL_BLOCK_BYTES
+        if channel.troubled or (
+            channel.same_machine and not 0 < self.frame_bytes * frames <= SMALL_BLOCK_BYTES
+        ):
+            return False
+        return self.reducer_behind(now) and not self.in_doubt_from(raw.oldest)
 
     def _answered(self, channel: Channel, ticket: int, now: float) -> None:
         held, sent_at = self.held, channel.unanswered.get(ticket)

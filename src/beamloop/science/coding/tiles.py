@@ -54,6 +54,7 @@ from beamloop.science.coding.rans import (
     take_symbols,
 )
 from beamloop.science.coding.rans import STATES as STATES
+from beamloop.science.coding.sealing import CHECKSUM_BYTES
 from beamloop.science.coding.tables import (
     BASE,
     FREQUENCIES,
@@ -91,10 +92,6 @@ from beamloop.science.reduction.photons import Array
 
 VERSION = 2
 HEADER = struct.Struct("<BHBIIIIII")
-CHECKSUM_BYTES = 8
-_HASHED_BYTES = (
-    32 << 10
-)  # At once. For more, xxhash gives up the GIL, and the wait for it costs more than the hash.
 NOT_SMALL = 255
 
 _MOST_BASE, _MOST_SHIFT = 24_576, 8  # So a count in a bin fits an int16.
@@ -262,7 +259,7 @@ def _list_escapes(encoder: Encoder, escape: int, band: Band, corner: int, n_colu
 
 @step()
 def finish(encoder: Encoder, data: Array, at: int, sizes: Array) -> tuple[int, int]:
-    """Append the states, then the list's bytes. Returns the end of each; `sizes` gets what `blob` needs."""
+    """Append the states, then the list's bytes. Returns the end of each; `sizes` gets what `head` needs."""
     for place in range(STATES):
         for byte in range(4):
             data[at], at = encoder.states[byte // 2 * STATES + place] >> byte % 2 * 8, at + 1
@@ -277,22 +274,14 @@ def finish(encoder: Encoder, data: Array, at: int, sizes: Array) -> tuple[int, i
     return middle, at
 
 
-def blob(
-    shape: tuple[int, int],
-    n_states: int,
-    sizes: list[int],
-    listed: bytes,
-    words: memoryview,
-    hidden: bytes = b"",
+def head(
+    shape: tuple[int, int], n_states: int, sizes: list[int], listed: bytes, hidden: bytes = b""
 ) -> bytes:
-    """From what `finish` left, with the list compressed."""
+    """The first two parts of a blob, from what `finish` left, with the list compressed."""
     n_pixels, n_listed = shape[0] * shape[1], len(listed) + len(hidden)
-    head = HEADER.pack(VERSION, n_states, bool(hidden), n_pixels, shape[1], *sizes, n_listed) + listed
-    checksum = xxhash.xxh3_64(head)
-    for piece in memoryview(hidden), words:
-        for at in range(0, len(piece), _HASHED_BYTES):
-            checksum.update(piece[at : at + _HASHED_BYTES])
-    return b"".join((head, hidden, words, checksum.intdigest().to_bytes(CHECKSUM_BYTES, "little")))
+    return (
+        HEADER.pack(VERSION, n_states, bool(hidden), n_pixels, shape[1], *sizes, n_listed) + listed + hidden
+    )
 
 
 def zstd_frames(stored: memoryview) -> tuple[memoryview, memoryview]:
@@ -341,7 +330,8 @@ def load_kernel() -> None:
     numbers = np.zeros(TABLE + 1, "<i4")
     numbers[FREQUENCIES] = TOTAL
     listed = zstandard.compress(numbers.view(np.uint8).reshape(-1, 4).T.tobytes())
-    decode(memoryview(blob((1, 1), 32, [1, 0, 0], listed, np.full(32, LOWEST_STATE, "<i4").data)))
+    content = head((1, 1), 32, [1, 0, 0], listed) + np.full(32, LOWEST_STATE, "<i4").tobytes()
+    decode(memoryview(content + xxhash.xxh3_64_intdigest(content).to_bytes(CHECKSUM_BYTES, "little")))
 
 
 @kernel(_nrt=False)

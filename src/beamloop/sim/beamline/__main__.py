@@ -16,8 +16,8 @@ def _main(cluster_file: str, number: str) -> None:
     cluster, name = read_cluster(Path(cluster_file)), f"lane{number}"
     secrets = read_secrets(Path(cluster.folder))
     camera = Camera(Truth(secrets.scenario), secrets.pool_bytes)
-    camera.warm_up()
-    keep_freed_memory(2000 << 20)  # Each thread may hold 128 MiB of drawn frames.
+    camera.warm_up_to_send()
+    keep_freed_memory(2000 << 20)
     run_process(
         name,
         SimulatedLane(

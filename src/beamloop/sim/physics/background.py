@@ -27,7 +27,7 @@ class Look(NamedTuple):
 
 class Pool:
     def __init__(self, sensor: Sensor, chance: Chance, look: Look, size: int) -> None:
-        self._sensor, self._chance, self._look = sensor, chance, look
+        self._sensor, self._chance, self.look = sensor, chance, look
         self._words = np.empty((size, *sensor.shape), sensor.dtype)
         self._drawn = np.zeros(size, bool)
         angle = np.arctan2(sensor.geometry.radius_mm(), look.distance_mm)
@@ -59,7 +59,7 @@ class Pool:
         return photons
 
     def _generator(self, purpose: str, entry: int) -> np.random.Generator:
-        return self._chance.generator(f"{purpose} {[float(value) for value in self._look]}", entry)
+        return self._chance.generator(f"{purpose} {[float(value) for value in self.look]}", entry)
 
 
 @kernel()

@@ -15,6 +15,7 @@ import numpy as np
 from beamloop.model.records import Table
 from beamloop.sim.physics.artefacts import Artefact
 from beamloop.sim.physics.background import Look, Pool
+from beamloop.sim.physics.canvases import Canvases
 from beamloop.sim.physics.diffraction import Crystals, Pattern
 from beamloop.sim.physics.sensor import Image, Sensor
 from beamloop.sim.physics.spots import scatter_photons
@@ -26,7 +27,7 @@ MIN_POOL_FRAMES = 24
 POOL_GROWTH_PIXELS_S = 5e6
 _POOLS_KEPT = 4
 _LARGE_PIXELS = 1 << 19
-_STACK_BYTES = 31 << 20  # Drawn at once. For more, the C library takes fresh memory each time.
+_CANVASES_AN_ENTRY = 3  # At 100% hits. With fewer, those of a hit's background are often in use.
 _Form = tuple[int, bool, tuple[int, ...]]  # Phase, whether it is the second cell, and the missing modules.
 _NO_PATTERN = Pattern(np.empty((0, 3)), np.empty((0, 3, 3)))
 
@@ -45,6 +46,7 @@ class Camera:
         self._faded_pool = lru_cache(len(RING_SHARES))(lambda look: Pool(sensor, truth.chance, look, faded))
         self._crystals = lru_cache(8)(self._make_crystals)
         self._unfit = lru_cache(8)(self._make_unfit)
+        self._canvases = Canvases(sensor) if sensor.mask.size >= _LARGE_PIXELS else None
 
     def warm_up(self) -> None:
         """Compile the kernels and draw the first pool, before anything has to keep time."""
@@ -58,6 +60,16 @@ class Camera:
         self.sensor.deposit(words := self.render(hit)[0], *self._bragg_photons(hit))
         if self.truth.scenario.events("pedestal_drift"):
             self.sensor.shift_pedestal(words, 0.0)
+
+    def warm_up_to_send(self) -> None:
+        """`warm_up`, and make as many canvases for `render_to_send` as the scenario's hits will need."""
+        self.warm_up()
+        if self._canvases:
+            pool = self._pool(_look(self.truth.phases[0], beam=True, jet=True))
+            share = max(sample.hit_prob for sample in self.truth.scenario.samples())
+            entries = np.arange(math.ceil(_CANVASES_AN_ENTRY * share * self._pool_frames)) % self._pool_frames
+            for entry in entries.tolist():
+                self._canvases.stock((pool.look, entry), pool.words(entries)[entry])
 
     def render(self, frames: Table) -> Image:
         """The raw words of these `FRAME_TRUTH` rows, as (n, rows, columns). A lone blank frame is read-only."""
@@ -83,17 +95,35 @@ class Camera:
         return words
 
     def render_to_send(self, frames: Table) -> Image | list[Image]:
-        """Like `render`, but large frames come as a list, in which the blank ones are not copied."""
-        if self.sensor.mask.size < _LARGE_PIXELS:
+        """Like `render`, but large frames come as a list, and their backgrounds are not copied. Do not write to it."""
+        if not (canvases := self._canvases):
             return self.render(frames)
         images: list[Image] = []
-        for _, pool, entries in self._backgrounds(frames):
-            images += map(pool.words(entries).__getitem__, entries.tolist())
-        changed = sorted({*self._marks(frames), *np.flatnonzero(frames["crystals"]).tolist()})
-        step = max(_STACK_BYTES // images[0].nbytes, 1) if images else 1
-        for places in (changed[first : first + step] for first in range(0, len(changed), step)):
-            for place, image in zip(places, self.render(frames.take(places)), strict=True):
-                images[place] = image
+        groups = self._hits(frames, marks := self._marks(frames))
+        for span, pool, entries in self._backgrounds(frames):
+            words, entry_of = pool.words(entries), dict(enumerate(entries.tolist(), span.start))
+            images += map(words.__getitem__, entry_of.values())
+            for (phase, second_cell, _), hits in groups.items():
+                drawn = {}
+                for place, *hit in (it for it in hits if it[0] in entry_of and it[0] not in marks):
+                    if (canvas := canvases.take((pool.look, entry_of[place]))) is None:
+                        images[place] = self.render(frames[place : place + 1])[0]
+                    else:
+                        drawn[place] = [canvas, *hit]
+                if drawn:
+                    under = words, np.array([entry_of[place] for place in drawn])
+                    self._crystals(phase, second_cell).expose(
+                        canvases.words,
+                        np.array([*drawn.values()]),
+                        self.sensor,
+                        self._unfit(()),
+                        under,
+                        canvases.lit,
+                    )
+                for place, (canvas, *_) in drawn.items():
+                    images[place] = canvases.lend(canvas, (pool.look, entry_of[place]))
+        for place in marks:
+            images[place] = self.render(frames[place : place + 1])[0]
         return images
 
     def photons(self, frames: Table) -> Image:

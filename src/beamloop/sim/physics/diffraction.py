@@ -15,6 +15,7 @@ import numpy as np
 
 from beamloop.science.cell import Cell
 from beamloop.science.compile.jit import kernel
+from beamloop.sim.physics.canvases import UNKNOWN
 from beamloop.sim.physics.sensor import Image, Sensor, deposit
 from beamloop.sim.physics.spots import scatter_photons
 from beamloop.sim.physics.structure import Structure, intensity
@@ -28,6 +29,7 @@ MAX_MISS_Q = (
     0.002  # A small cell shows fewer spots, sooner than reflections further from the sphere than this.
 )
 _MAX_CANDIDATES = 8192
+_NOTHING_LIT = np.empty((0, 0), np.int32)
 
 
 class Pattern(NamedTuple):
@@ -91,13 +93,19 @@ class Crystals:
         )
 
     def expose(
-        self, words: Image, hits: Image, sensor: Sensor, unfit: Image, under: tuple[Image, Image] | None
+        self,
+        words: Image,
+        hits: Image,
+        sensor: Sensor,
+        unfit: Image,
+        under: tuple[Image, Image] | None,
+        lit: Image = _NOTHING_LIT,
     ) -> None:
         """Add spots to a stack of frames, in one call that leaves the GIL alone.
 
         A row of `hits` is a place in the stack, the seeds of its pattern and of its photons, its number of lattices,
         whether its spots lie on them, and its tag.
-        `under` is a pool and each frame's entry in it, which is copied first.
+        `under` is a pool and each hit's entry in it, which is copied first. `lit` is that of `Canvases`.
         """
         pool, entries = under or (words, np.empty(0, np.int64))
         flat = words.reshape(len(words), -1)
@@ -105,6 +113,7 @@ class Crystals:
             flat,
             pool.reshape(len(pool), -1),
             entries,
+            lit,
             hits,
             self._basis,
             self._absent,
@@ -317,6 +326,7 @@ def _expose(
     words: Image,
     pool: Image,
     entries: Image,
+    lit: Image,
     hits: Image,
     basis: Image,
     absent: Image,
@@ -328,12 +338,21 @@ def _expose(
     top: float,
 ) -> None:
     spots = np.empty((3 * _MAX_CANDIDATES, 3))
-    for hit in hits:
+    for number, hit in enumerate(hits):
+        place = hit[0]
         if len(entries):
-            frame, background = words[hit[0]], pool[entries[hit[0]]]
-            for pixel in range(len(frame)):
-                frame[pixel] = background[pixel]
+            frame, background = words[place], pool[entries[number]]
+            if len(lit) and lit[place, 0] != UNKNOWN:
+                for pixel in lit[place, 1 : 1 + lit[place, 0]]:
+                    frame[pixel] = background[pixel]
+            else:
+                for pixel in range(len(frame)):
+                    frame[pixel] = background[pixel]
         bases = np.empty((hit[3], 3, 3))
         count = _pattern(hit[1], basis, absent, structure, exposure, hit[4] > 0, hit[5], unfit, spots, bases)
         pixels, photons = scatter_photons(hit[2], spots[:count], unfit.shape[0], unfit.shape[1])
-        deposit(words[hit[0]], pixels, photons, pedestal, gain, top)
+        deposit(words[place], pixels, photons, pedestal, gain, top)
+        if len(lit):
+            lit[place, 0] = len(pixels) if len(pixels) < lit.shape[1] else UNKNOWN
+            for entry in range(lit[place, 0]):
+                lit[place, 1 + entry] = pixels[entry]
