@@ -9,6 +9,9 @@ import threading
 import time
 from pathlib import Path
 
+from beamloop.net.disk import FolderDisk
+from beamloop.net.scheduling import waiting_for_device
+
 SLOW_FILE, _INSIDE = "AUDIT_SLOW_FILE", "AUDIT_OWN_NETWORK"
 QUEUE_S = 0.08  # What a switch holds before it drops packets.
 
@@ -46,14 +49,27 @@ class _SlowSync:
         self._file, self._sync, self._lock, self._written = file, os.fdatasync, threading.Lock(), 0
 
     def __call__(self, descriptor):
+        self._wait()
+        self._sync(descriptor)
+
+    def around(self, commit):
+        """A node's commit syncs in compiled code, which does not call Python's `fdatasync`."""
+
+        def slowed(disk, name, parts):
+            yield from commit(disk, name, parts)
+            yield waiting_for_device()(self._wait)
+
+        return slowed
+
+    def _wait(self):
         with self._lock:
             written = int(re.search(r"^write_bytes: (\d+)", Path("/proc/self/io").read_text(), re.M)[1])
             new_bytes, self._written = written - self._written, written
             if self._file.exists() and (mb_s := self._file.read_text()):
                 time.sleep(new_bytes / 1e6 / float(mb_s))
-        self._sync(descriptor)
 
 
 if __name__ == "__main__":
     os.fdatasync = _SlowSync(Path(os.environ[SLOW_FILE]))
+    FolderDisk.commit = os.fdatasync.around(FolderDisk.commit)
     runpy.run_module("beamloop", run_name="__main__")
