@@ -12,6 +12,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Which known issues are limits](limits.md)
 - [What only real machines showed](real-machines.md)
 - [The surge at full size, on sixteen edge machines](the-surge-at-full-size.md)
+- [Where the time goes in the surge, on 16 edge machines and 400 workers](where-the-time-goes.md)
 
 ## Reducing frames
 

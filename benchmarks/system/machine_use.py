@@ -1,6 +1,6 @@
 """Records what this machine is busy with, for `time_table`. Run it on every machine of a drill, until the drill ends.
 
-    python -m benchmarks.system.machine_use --data /scratch/drill >> use/MACHINE.jsonl
+    python -m benchmarks.system.machine_use --data /scratch/drill --device eth0 >> use/MACHINE.jsonl
 
 Each line has the Unix time and the kernel's running totals: for the cores, the network, the disks and each role.
 """
@@ -24,13 +24,11 @@ def core_seconds():
     return {state: int(count) / TICKS_PER_S for state, count in zip(CORE_STATES, ticks, strict=True)}
 
 
-def network_bytes():
-    """Of the busiest device, since a tunnel's bytes pass two."""
-    devices = dict(line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    counts = [fields.split() for name, fields in devices.items() if name.strip() != "lo"]
+def network_bytes(device):
+    counts = Path("/sys/class/net", device, "statistics")
     return {
-        way: max((int(fields[place]) for fields in counts), default=0)
-        for way, place in (("received", 0), ("sent", 8))
+        "received": int((counts / "rx_bytes").read_text()),
+        "sent": int((counts / "tx_bytes").read_text()),
     }
 
 
@@ -76,7 +74,7 @@ def main(options):
     while True:
         note_roles(threads)
         line = {"t": time.time(), "cores": os.cpu_count(), "free": shutil.disk_usage(options.data).free}
-        line |= core_seconds() | network_bytes() | disk_use() | {"roles": role_seconds(threads)}
+        line |= core_seconds() | network_bytes(options.device) | disk_use() | {"roles": role_seconds(threads)}
         print(json.dumps(line, separators=(",", ":")), flush=True)
         time.sleep(options.every_s)
 
@@ -84,5 +82,6 @@ def main(options):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data", required=True, help="A folder on the nodes' disk.")
+    parser.add_argument("--device", required=True, help="The network device that the nodes talk through.")
     parser.add_argument("--every-s", type=float, default=1.0)
     main(parser.parse_args())
