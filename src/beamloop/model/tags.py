@@ -8,6 +8,9 @@ if TYPE_CHECKING:
     from beamloop.model.records import Table
 
 MAX_TAGS, MAX_NAME_CHARS = 8, 24
+# With more, tags are counted, merged and exported, but get no intervals or verdicts. Those would cost the ledger 12 kB
+# a second for each tag, and delay every result: see journal/shot-values.md.
+MOST_JUDGED_TAGS = 8
 UNTAGGED = "untagged"  # For frames whose sender gave no tag, or a number that has no name.
 
 TagSource = Literal["sender", "frame", "slot"]
@@ -23,6 +26,10 @@ class Tagging(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def labels(self) -> tuple[str, ...]:
         return (*self.names, UNTAGGED) if self.names and self.by == "sender" else self.names
+
+    @property
+    def is_judged(self) -> bool:
+        return len(self.names) <= MOST_JUDGED_TAGS
 
     def of(self, rows: "Table") -> "Table":
         """The tag of each ROW, as a byte. All 0 if no tags are in use."""
