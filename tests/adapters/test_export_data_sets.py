@@ -27,6 +27,7 @@ from beamloop.adapters.export.render import Subject
 from beamloop.adapters.export.run import _sensor_of, _write_newest_data_sets
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
 from beamloop.adapters.export.source import Hits
+from beamloop.adapters.export.time_series import Grouping, merge_groups
 from beamloop.adapters.files import open_frames
 from beamloop.adapters.snapshot import Snapshot
 from beamloop.cli.main import main
@@ -118,6 +119,30 @@ def test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_fil
     epochs = [*EPOCHS[:4], replace(EPOCHS[4], cell=lower)]
     first, *_ = write_data_sets(folder, epochs, exported.cluster.instrument, None)
     assert "symmetry=4" in (first / "crystfel.sh").read_text().splitlines()
+
+
+def test_a_data_set_is_named_by_its_delay_unless_an_earlier_release_has_named_it(exported, tmp_path):
+    folder = shutil.copytree(exported.folder, tmp_path / "out")
+    epochs = [*EPOCHS[:4], replace(EPOCHS[4], setting={"sample": "a", "pump_delay_ps": 0.25})]
+    assert write_data_sets(folder, epochs, exported.cluster.instrument, None)[-1].name == "0004_a"
+    shutil.rmtree(folder / "data_sets")
+    *_, last = write_data_sets(folder, epochs, exported.cluster.instrument, None)
+    assert last.name == "0004_a_pump_delay_ps_0.25"
+
+
+def test_stepped_delays_are_merged_against_the_darks_of_them_all(exported, tmp_path):
+    folder = shutil.copytree(exported.folder, tmp_path / "out")
+    for number in range(3):
+        with h5py.File(folder / f"epoch_{number:04d}.cxi", "r+") as file:
+            file["entry_1/beamloop"].attrs["delay_ms"] = 1.0
+    chosen = [folder / "data_sets" / name for name in ("0000_a", "0004_a")]
+    groups = merge_groups(chosen, Grouping("delay_ms", dark="off"), "", id).groups
+    assert [(it.name, it.tags) for it in groups] == [
+        ("dark", ["off"]),
+        ("delay_ms_1", ["on"]),
+        ("delay_ms_5", ["on"]),
+    ]
+    assert groups[0].quality.crystals == sum(it.quality.crystals for it in groups[1:]) > 0
 
 
 def test_a_data_set_lists_each_hit_once_with_its_tag_geometry_and_orientations(exported):

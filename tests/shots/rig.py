@@ -1,6 +1,8 @@
 """A cluster of real processes, and a sender that gives simulated frames their own values, as a beamline's would."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 from contextlib import AsyncExitStack, suppress
 
@@ -75,6 +77,17 @@ class Rig:
         """`frames` are rows of the truth, and `values` columns beside them. Returns once all are acknowledged."""
         self._call(self._send(frames, values, block, tags))
         assert not self.lost
+
+    def command(self, *arguments):
+        return [sys.executable, "-m", "beamloop", *map(str, arguments)]
+
+    def run(self, *arguments):
+        """What this `beamloop` command prints."""
+        done = subprocess.run(
+            self.command(*arguments), cwd=self.folder, capture_output=True, text=True, check=False
+        )
+        assert not done.returncode, done.stderr
+        return done.stdout
 
     def kill(self, name):
         self._call(self.supervisor.stop(name, kill=True))

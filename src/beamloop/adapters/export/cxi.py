@@ -20,19 +20,22 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import ROW, Table
 from beamloop.model.values import MISSING_INT
 from beamloop.science.geometry import Geometry
+from beamloop.science.integration import INTEGRATED, REFLECTION, Intensities
 from beamloop.science.reduction.photons import Array
 from beamloop.shots.joining import Columns
 
 DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/result_1"
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"
-_OURS = "/entry_1/beamloop"
-ALWAYS_DEAD = f"{_OURS}/always_dead"  # Only with flags: 1 for a pixel that is dead throughout the file.
+OURS = "/entry_1/beamloop"
+ALWAYS_DEAD = f"{OURS}/always_dead"  # Only with flags: 1 for a pixel that is dead throughout the file.
 EPOCH_MASK = (
-    f"{_OURS}/epoch_mask"  # Only with flags, and if the epoch has a mask: 1 for a pixel that it hides.
+    f"{OURS}/epoch_mask"  # Only with flags, and if the epoch has a mask: 1 for a pixel that it hides.
 )
-VALUES = f"{_OURS}/values"  # The group of the shots' own. NaN, or an integer's `_FillValue`, means missing.
-MONITOR = f"{_OURS}/monitor"
-NO_COUNT = f"{_OURS}/no_count"
+VALUES = f"{OURS}/values"  # The group of the shots' own. NaN, or an integer's `_FillValue`, means missing.
+MONITOR = f"{OURS}/monitor"
+# What `beamloop merge` reads: an INTEGRATED row for each crystal, and then their REFLECTIONs, back to back.
+CRYSTALS, REFLECTIONS = f"{OURS}/integrated/crystals", f"{OURS}/integrated/reflections"
+NO_COUNT = f"{OURS}/no_count"
 _NO_ROWS = np.zeros(0, ROW)
 _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": "intensity"}
 
@@ -60,6 +63,7 @@ class Events(NamedTuple):
     findings: Array
     frames: list[Chunks]
     values: Columns
+    intensities: Intensities
     # Only with flags: the flat indices of the pixels that have no count, and that are saturated, in all these frames.
     always: tuple[Array, Array] | None = None
 
@@ -77,12 +81,12 @@ def has_flags(path: Path) -> bool:
 
 def frames_in(path: Path) -> Array:
     with require("h5py", "files").File(path) as file:
-        return np.asarray(file[f"{_OURS}/frame"])
+        return np.asarray(file[f"{OURS}/frame"])
 
 
 def run_in(path: Path) -> int:
     with require("h5py", "files").File(path) as file:
-        return int(file[f"{_OURS}/run"][()])
+        return int(file[f"{OURS}/run"][()])
 
 
 class _Sink(io.FileIO):
@@ -128,10 +132,10 @@ class CxiWriter:
         self._file = file = require("h5py", "files").File(self._sink, "w")
         self._epoch, self._most_peaks = epoch, most_peaks
         file["cxi_version"] = 160
-        file[f"{_OURS}/epoch"], file[f"{_OURS}/run"] = epoch.number, epoch.run
+        file[f"{OURS}/epoch"], file[f"{OURS}/run"] = epoch.number, epoch.run
         for knob, value in epoch.setting.items():  # HDF5 has no place for a NUL in a text.
-            file[_OURS].attrs[knob] = value.replace("\0", "\ufffd") if isinstance(value, str) else value
-        file[f"{_OURS}/transition"], file[f"{_OURS}/geometry_known"] = (
+            file[OURS].attrs[knob] = value.replace("\0", "\ufffd") if isinstance(value, str) else value
+        file[f"{OURS}/transition"], file[f"{OURS}/geometry_known"] = (
             epoch.kind == "transition",
             geometry_known,
         )
@@ -149,10 +153,10 @@ class CxiWriter:
             *((f"{PEAKS}/{name}", "<f4", (most_peaks,), 64) for name in _PEAK_FIELDS),
             (f"{PEAKS}/nPeaks", "<i4", (), 1024),
             (PHOTON_ENERGY, "<f8", (), 1024),
-            *((f"{_OURS}/{name}", it.dtype, (), 1024) for name, it in frame_fields(_NO_ROWS, epoch).items()),
+            *((f"{OURS}/{name}", it.dtype, (), 1024) for name, it in frame_fields(_NO_ROWS, epoch).items()),
             *((f"{VALUES}/{name}", dtype, (), 1024) for name, dtype in value_types.items()),
-            (f"{_OURS}/n_crystals", "u1", (), 1024),
-            (f"{_OURS}/findings", "u1", (), 1024),
+            (f"{OURS}/n_crystals", "u1", (), 1024),
+            (f"{OURS}/findings", "u1", (), 1024),
         ):
             layout = {"maxshape": (None, *shape), "chunks": (rows_a_chunk, *shape)}
             stack = file.create_dataset(name, (0, *shape), dtype, shuffle=True, compression=1, **layout)
@@ -162,6 +166,10 @@ class CxiWriter:
             if name.startswith(VALUES) and stack.dtype.kind == "i":
                 stack.attrs["_FillValue"] = MISSING_INT
             self._stacks[name] = stack
+        self._integrated = [
+            file.create_dataset(name, (0,), dtype, maxshape=(None,), chunks=(rows_a_chunk,))
+            for name, dtype, rows_a_chunk in ((CRYSTALS, INTEGRATED, 64), (REFLECTIONS, REFLECTION, 4096))
+        ]
 
     def write(self, events: Events) -> None:
         stacks, rows, first = self._stacks, events.rows, len(self._stacks[DATA])
@@ -170,6 +178,11 @@ class CxiWriter:
         for event, chunks in enumerate(events.frames, first):
             for name, chunk in zip((DATA, MASK, NO_COUNT), chunks, strict=True):
                 stacks[name].id.write_direct_chunk((event, 0, 0), chunk)
+        for stack, table in zip(
+            self._integrated, (events.intensities.crystals, events.intensities.reflections), strict=True
+        ):
+            stack.resize(len(stack) + len(table), axis=0)
+            stack[len(stack) - len(table) :] = table
         if events.always:
             self._always = in_both(self._always, events.always)
         filled = np.arange(self._most_peaks) < rows["n_peaks"][:, None]
@@ -180,10 +193,10 @@ class CxiWriter:
         for name, column in {
             f"{PEAKS}/nPeaks": rows["n_peaks"],
             PHOTON_ENERGY: events.photon_ev,
-            **{f"{_OURS}/{name}": column for name, column in frame_fields(rows, self._epoch).items()},
+            **{f"{OURS}/{name}": column for name, column in frame_fields(rows, self._epoch).items()},
             **{f"{VALUES}/{name}": column for name, column in events.values.items()},
-            f"{_OURS}/n_crystals": events.n_crystals,
-            f"{_OURS}/findings": events.findings,
+            f"{OURS}/n_crystals": events.n_crystals,
+            f"{OURS}/findings": events.findings,
         }.items():
             stacks[name][first:] = column
         self._sink.check()

@@ -22,7 +22,7 @@ from beamloop.adapters.export.folder import locked, put, set_aside
 from beamloop.adapters.export.holding import streams_in
 from beamloop.adapters.export.nxmx import Sensor, master_at
 from beamloop.adapters.export.scripts import crystfel_script, dials_script
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.instrument import InstrumentConfig, usual_kind
 from beamloop.ledger.data_sets import are_kept, divided_into_data_sets, newest_of_sample, separating_knobs
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
@@ -198,10 +198,21 @@ def _geometry_stems(folder: Path) -> Iterator[str]:
     return (it for it in stems if (folder / f"{it}.lst").exists() or not (folder / f"{it}.geom").exists())
 
 
+def data_set_name(first: Epoch, *, with_delays: bool = True) -> str:
+    """Of a data set that begins with this epoch. It follows from the epoch alone, so every export finds the same."""
+    sample = re.sub(r"[^A-Za-z0-9-]+", "_", str(first.setting.get("sample") or "sample"))[:40]
+    delays = (
+        f"_{knob}_{value:.6g}"
+        for knob, value in sorted(first.setting.items())
+        if with_delays and usual_kind(knob) == "timing" and not isinstance(value, str)
+    )
+    return f"{first.number:04d}_{sample}{''.join(delays)[:100]}"
+
+
 def _folder_of(export: Path, first: Epoch) -> Path:
-    """The folder of a data set that begins with this epoch, whether that is exported or not."""
-    name = re.sub(r"[^A-Za-z0-9-]+", "_", str(first.setting.get("sample") or "sample"))[:40]
-    return export / FOLDER / f"{first.number:04d}_{name}"
+    """The folder of that data set, whether it is exported or not. One of release 0.6.0 keeps its name."""
+    folder, earlier = (export / FOLDER / data_set_name(first, with_delays=it) for it in (True, False))
+    return earlier if folder != earlier and earlier.exists() else folder
 
 
 def _write_one(
@@ -258,6 +269,7 @@ def _write_one(
         "knobs": separating_knobs(epochs[0], instrument),
         "epochs": [epoch.number for epoch in exported],
         "hits": counts,
+        "polarisation": polarisation,
         "left_out": [
             it
             for it in exclusions

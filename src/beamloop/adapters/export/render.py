@@ -25,7 +25,7 @@ from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.energies import knob_energy, overruled_by, own_energies
 from beamloop.science.formats.crystfel_stream import Chunk, ChunkFormat, StreamCrystal
 from beamloop.science.geometry import Geometry
-from beamloop.science.integration import Integrator
+from beamloop.science.integration import Integrator, Intensities
 from beamloop.science.pixels import MASKED, decompress, hidden_counts, unpack
 from beamloop.science.reduction.photons import Array
 from beamloop.science.screening.screening import Finding, Screener
@@ -139,7 +139,7 @@ class Renderer:
     def render(self, hits: Hits, first_event: int, saturated: Sequence[Array] = ()) -> Rendered:
         """For a subject with flags, `saturated` has each hit's saturated pixels."""
         rows, peaks, photon_ev = hits.rows, hits.peaks, self.energies(hits.rows)
-        stream, findings = b"", np.zeros(len(rows), np.uint8)
+        stream, findings, integrated = b"", np.zeros(len(rows), np.uint8), list[Intensities]()
         if self._complete:
             screened = q = self.geometry.q(
                 peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"])
@@ -150,13 +150,24 @@ class Renderer:
             findings = self._screener.screen(rows, screened, None, self._min_peaks, self._rules)
             if self._subject.geometry_known:
                 stream = self.format.text(
-                    self._chunks(hits, first_event, photon_ev, findings), first_event + 1, q
+                    self._chunks(hits, first_event, photon_ev, findings, integrated), first_event + 1, q
                 ).encode()
         if not self._subject.pixels:
             return Rendered(stream, None)
         frames, always = self._frames(hits, saturated)
         return Rendered(
-            stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames, hits.values, always)
+            stream,
+            Events(
+                rows,
+                peaks,
+                photon_ev,
+                hits.n_crystals,
+                findings,
+                frames,
+                hits.values,
+                Intensities.joined(integrated),
+                always,
+            ),
         )
 
     def _frames(
@@ -180,28 +191,35 @@ class Renderer:
         return frames, always
 
     def _crystals(
-        self, crystals: Table, peaks: Table, blob: memoryview, photon_ev: float
-    ) -> list[StreamCrystal]:
+        self, frame: int, crystals: Table, peaks: Table, blob: memoryview, photon_ev: float
+    ) -> tuple[list[StreamCrystal], list[Intensities]]:
         """The crystals of one hit, with their intensities if its pixels are at hand and can be integrated."""
         plain = list(
             map(StreamCrystal, crystals["basis"].astype(np.float64), crystals["resolution_a"].tolist())
         )
         if not (plain and self._integrator):
-            return plain
+            return plain, []
         counts = decompress(blob, self.geometry.shape)
         try:
-            found = self._integrator.integrate(counts, peaks, crystals, photon_ev)
+            found = self._integrator.integrate(
+                counts, peaks, crystals, photon_ev, run=self._subject.epoch.run, frame=frame
+            )
         except (InputError, ValueError, ArithmeticError):  # Its pixels and lattices are still exported.
-            return plain
+            return plain, []
         each = zip(
             plain,
             np.split(found.reflections, found.starts[1:-1]),
             found.crystals["width"].tolist(),
             strict=True,
         )
-        return [crystal.integrated(reflections, width, counts) for crystal, reflections, width in each]
+        return [crystal.integrated(reflections, width, counts) for crystal, reflections, width in each], [
+            found
+        ]
 
-    def _chunks(self, hits: Hits, first_event: int, photon_ev: Array, findings: Table) -> list[Chunk]:
+    def _chunks(
+        self, hits: Hits, first_event: int, photon_ev: Array, findings: Table, integrated: list[Intensities]
+    ) -> list[Chunk]:
+        """The hits' intensities are added to `integrated`."""
         rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
         chunks, headers = [], stream_headers(rows, epoch, hits.values)
         recovered = are_rechecked(findings, epoch) & (hits.n_crystals > 0)
@@ -219,12 +237,14 @@ class Renderer:
             if epoch.kind == "transition":
                 fields["header/int/transition"] = "1"
             name, event = f"{self._subject.stem}.cxi", f"//{first_event + place}"
-            crystals = self._crystals(
+            crystals, found = self._crystals(
+                int(rows["frame"][place]),
                 hits.crystals[own_crystals],
                 peaks[own_peaks],
                 hits.pixels.data[own_pixels],
                 float(photon_ev[place]),
             )
+            integrated += found
             chunks.append(Chunk(name, event, peaks[own_peaks], fields, crystals))
         return chunks
 

@@ -1,0 +1,261 @@
+"""Merges the exported crystals of some data sets in groups, such as the bins of a measured delay.
+
+All groups are labelled and scaled against one reference, so their files can be subtracted. It reads only the export's
+folder, and the intensities that the CXI files hold, so other bins cost no second integration.
+"""
+
+import math
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from beamloop.adapters.export.cxi import CRYSTALS, OURS, REFLECTIONS, VALUES
+from beamloop.adapters.files.hdf5_file import opened
+from beamloop.errors import InputError
+from beamloop.model.quality import Difference, Quality
+from beamloop.model.records import Table
+from beamloop.model.tags import UNTAGGED
+from beamloop.science.cell import Cell, read_cell
+from beamloop.science.integration import Intensities
+from beamloop.science.merging import Merge, SeedChoice, mtz_bytes, quality, reference_from
+from beamloop.science.merging.difference import difference
+from beamloop.science.merging.seed_choice import reaches_of
+from beamloop.shots.bins import bins_over, parse_bins
+from beamloop.shots.joining import as_floats
+from beamloop.verdicts.shift.comparability import cell_name
+
+DARK, NO_DARK, TAG = "dark", "none", "tag"
+MOST_GROUPS = 250  # A merge numbers them with a byte.
+_CRYSTALS_AT_ONCE = 2000
+
+
+class Grouping(NamedTuple):
+    by: str  # A value, a knob, or `tag`.
+    bins: str = "16"
+    dark: str = ""  # A tag, NAME=NUMBER for a value or a knob, or `none`.
+    tags: Sequence[str] = ()  # If any are given, only these enter the groups.
+
+
+class Group(msgspec.Struct, frozen=True):
+    name: str  # That of its file, without the ending.
+    edges: tuple[float, float] | None  # Of its bin.
+    mean: float | None  # Of its crystals' values.
+    tags: list[str]  # Those that its crystals have.
+    quality: Quality
+    difference: Difference | None  # From the dark.
+
+
+class Merged(NamedTuple):
+    groups: list[Group]
+    files: dict[str, bytes]
+    unplaced: int  # Crystals that lack the value, lie beyond the bins, or have another tag.
+
+
+class _Facts(msgspec.Struct):
+    """Of `data_set.json`."""
+
+    sample: float | str | None
+    knobs: dict[str, float | str]
+    polarisation: float = 1.0
+
+
+@dataclass
+class _File:
+    """The crystals of one CXI file that the data sets list."""
+
+    path: Path
+    starts: Table  # Of all its crystals' reflections, and then their end.
+    places: Table  # Among all its crystals.
+    fields: dict[str, Table]  # One element for each of `places`.
+
+    def read(self, chosen: Table) -> Iterator[tuple[Table, Intensities]]:
+        """The crystals at these rising indices of `places`, a few at a time, with their indices."""
+        with opened(self.path) as file:
+            cuts = np.flatnonzero(np.diff(self.places[chosen] // _CRYSTALS_AT_ONCE)) + 1
+            for some in np.split(chosen, cuts) if len(chosen) else ():
+                first, end = self.places[some[0]], self.places[some[-1]] + 1
+                span = Intensities(
+                    file[CRYSTALS][first:end], file[REFLECTIONS][self.starts[first] : self.starts[end]]
+                )
+                yield some, span.take(self.places[some] - first)
+
+
+def merge_groups(
+    data_sets: Sequence[Path], grouping: Grouping, space_group: str, progress: Callable[[str], None]
+) -> Merged:
+    """Raises `InputError` if the data sets do not belong together, or nothing lies in any group."""
+    dark_name = grouping.dark.partition("=")[0] if "=" in grouping.dark else TAG
+    cell, polarisation = _in_common(data_sets, {grouping.by, dark_name})
+    progress("Reading the lists of hits")
+    files = [_file(*it, {grouping.by, dark_name, TAG}) for it in _events_in(data_sets).items()]
+    fields = {name: np.concatenate([it.fields[name] for it in files]) for name in files[0].fields}
+    numbers, names, edges = _groups_of(fields, grouping, dark_name)
+    by_file = np.split(numbers, np.cumsum([len(it.places) for it in files])[:-1])
+
+    def crystals(chosen: Table) -> Iterator[Intensities]:
+        """Each has its group as its tag."""
+        masks = np.split(chosen, np.cumsum([len(it.places) for it in files])[:-1])
+        for file, its_numbers, mask in zip(files, by_file, masks, strict=True):
+            for some, intensities in file.read(np.flatnonzero(mask)):
+                intensities.crystals["tag"] = its_numbers[some]
+                yield intensities
+
+    progress("Working out the common scale")
+    placed, seed = numbers >= 0, np.zeros(len(numbers), bool)
+    reaches = np.concatenate([reaches_of(it) for it in crystals(placed)])
+    seed[
+        np.flatnonzero(placed)[SeedChoice(fields["run"][placed], fields["frame"][placed], reaches).places]
+    ] = True
+    merge, done = (
+        Merge(reference_from(Intensities.joined(crystals(seed)), cell, space_group, polarisation)),
+        0,
+    )
+    for intensities in crystals(placed):
+        merge.add(intensities)
+        progress(f"Merged {(done := done + len(intensities.crystals)):,} of {placed.sum():,} crystals")
+
+    groups, mtz_files, has_dark = [], {}, names[0] == DARK and 0 in merge.sums
+    for number in sorted(merge.sums):
+        own, alone = numbers == number, Merge(merge.reference)  # So that `quality` compares no pairs.
+        alone.sums[number], alone.tallies[number] = merge.sums[number], merge.tallies[number]
+        mean = float(fields[grouping.by][own].mean()) if edges[number] else None
+        tags = sorted({*np.unique(fields[TAG][own]).tolist()} - {""})
+        change = difference(merge, 0, number) if has_dark and number else None
+        groups.append(Group(names[number], edges[number], mean, tags, quality(alone), change))
+        mtz_files[f"{names[number]}.mtz"] = mtz_bytes(merge, number, names[number])
+    return Merged(groups, mtz_files, int(np.count_nonzero(~placed)))
+
+
+def _groups_of(
+    fields: dict[str, Table], grouping: Grouping, dark_name: str
+) -> tuple[Table, list[str], list[tuple[float, float] | None]]:
+    """Each crystal's group or -1, and the groups' names and edges. Group 0 is the dark, and may be empty."""
+    tags, values = fields[TAG], fields[grouping.by]
+    known = sorted({*np.unique(tags).tolist()} - {""})
+    if unknown := {*grouping.tags} - {*known}:
+        raise InputError(f"No crystal has the tag {min(unknown)!r}. They have: {', '.join(known) or 'none'}.")
+    if known and not grouping.dark and grouping.by != TAG:
+        raise InputError(
+            f"Say which of the tags {', '.join(known)} is dark, as in --dark {known[0]}, or --dark none."
+        )
+    is_dark = _are_dark(fields[dark_name], grouping.dark)
+    # A crystal of which nobody knows whether it is dark is in no group.
+    is_lit = ~is_dark & (np.isin(tags, grouping.tags) if grouping.tags else tags != UNTAGGED)
+    if dark_name != TAG and fields[dark_name].dtype.kind == "f":
+        is_lit &= ~np.isnan(fields[dark_name])
+    edges: list[tuple[float, float] | None]
+    if values.dtype.kind == "U":
+        is_lit &= values != ""
+        labels = np.unique(values[is_lit])
+        places, edges = np.searchsorted(labels, values), [None] * len(labels)
+        words = [re.sub(r"[^A-Za-z0-9_.+-]", "_", it)[:60] for it in labels.tolist()]
+    else:
+        is_lit &= np.isfinite(values)
+        bins = parse_bins(grouping.bins)
+        bins = bins_over(values[is_lit], bins) if isinstance(bins, int) else bins
+        places, edges = bins.places(values), [*pairwise(bins.edges.tolist())]
+        words = next(
+            its
+            for digits in range(6, 18)
+            if len({*(its := [f"{it:.{digits}g}" for it in bins.centres])}) == len(its)
+        )
+    numbers = np.where(is_dark, 0, np.where(is_lit & (places >= 0), places + 1, -1))
+    if not (numbers > 0).any():
+        raise InputError(
+            f"No crystal has a {grouping.by} that lies in any group. Check its name, and the bins."
+        )
+    if len(words) > MOST_GROUPS or len({*words}) < len(words):
+        raise InputError(
+            f"These are {len(words):,} groups. There may be {MOST_GROUPS}, with different names."
+        )
+    return numbers, [DARK, *(f"{grouping.by}_{it}" for it in words)], [None, *edges]
+
+
+def _are_dark(column: Table, dark: str) -> Table:
+    if dark in ("", NO_DARK):
+        return np.zeros(len(column), bool)
+    wanted: str | float = dark.rpartition("=")[2]
+    if column.dtype.kind == "f":
+        try:
+            wanted = float(wanted)
+        except ValueError:
+            raise InputError(f"--dark {dark} must end in a number.") from None
+    if not (are_dark := np.asarray(column == wanted)).any():
+        raise InputError(f"No crystal fits --dark {dark}. Give a tag, or NAME=NUMBER for a value or a knob.")
+    return are_dark
+
+
+def _in_common(data_sets: Sequence[Path], may_differ: set[str]) -> tuple[Cell, float]:
+    """Their cell and the beam's polarisation."""
+    found = []
+    for folder in data_sets:
+        try:
+            facts = msgspec.json.decode((folder / "data_set.json").read_bytes(), type=_Facts)
+        except (OSError, msgspec.DecodeError):
+            raise InputError(
+                f"{folder} is no data set. Give folders such as export/data_sets/0008_lysozyme."
+            ) from None
+        if not (folder / "sample.cell").exists():
+            raise InputError(f"{folder} has no cell or no hits, so nothing of it can be merged.")
+        cell = read_cell(folder / "sample.cell")
+        found.append({"sample": facts.sample, "cell": cell_name(cell.text()), **facts.knobs})
+        for name in (found[0].keys() | found[-1].keys()) - may_differ:
+            if found[0].get(name) != found[-1].get(name):
+                raise InputError(f"{data_sets[0]} and {folder} differ in their {name}. Merge them apart.")
+    return cell, facts.polarisation
+
+
+def _events_in(data_sets: Sequence[Path]) -> dict[Path, list[int]]:
+    """By CXI file. The lists leave out what screening or a person has."""
+    events, exports = defaultdict[Path, list[int]](list), {it.resolve().parents[1] for it in data_sets}
+    if len(exports) > 1:
+        raise InputError(
+            "These data sets are of different exports, which may hold the same crystals. Give one's."
+        )
+    for folder in data_sets:
+        try:
+            names = defaultdict[str, list[int]](list)
+            for name, event in (
+                it.split(" //") for it in (folder / "hits.lst").read_text().splitlines() if it
+            ):
+                names[name].append(int(event))
+        except (OSError, ValueError):
+            raise InputError(f"Cannot read {folder / 'hits.lst'}. Export again.") from None
+        for name, its in names.items():
+            events[(folder / name).resolve()] += its
+    if not events:
+        raise InputError("These data sets list no hits.")
+    return events
+
+
+def _file(path: Path, events: list[int], names: set[str]) -> _File:
+    with opened(path) as file:
+        if CRYSTALS not in file:
+            raise InputError(
+                f"{path} is from an earlier release. Export into a new folder, and merge from there."
+            )
+        crystals, frames = (
+            file[CRYSTALS].fields(["run", "frame", "n_reflections"])[()],
+            file[f"{OURS}/frame"][()],
+        )
+        owners = np.searchsorted(frames, crystals["frame"])
+        places = np.flatnonzero(np.isin(owners, events) & (crystals["n_reflections"] > 0))
+        fields = {name: _field(file, name, len(frames))[owners[places]] for name in names}
+    starts = np.append(0, np.cumsum(crystals["n_reflections"], dtype=np.int64))
+    return _File(path, starts, places, fields | {name: crystals[name][places] for name in ("run", "frame")})
+
+
+def _field(file: Any, name: str, n_events: int) -> Table:
+    """A value, a field of the frames or a knob, for each event: floats with NaN for none, or texts."""
+    if (dataset := file.get(f"{VALUES}/{name}") or file.get(f"{OURS}/{name}")) and dataset.shape == (
+        n_events,
+    ):
+        return np.asarray(dataset[()].astype(str)) if dataset.dtype.kind == "S" else as_floats(dataset[()])
+    return np.full(n_events, file[OURS].attrs.get(name, "" if name == TAG else math.nan))
