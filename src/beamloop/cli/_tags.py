@@ -12,6 +12,7 @@ from beamloop.api.wording.tag_wording import tag_counts_text, tag_metrics
 from beamloop.api.wording.wording import METRIC_NAMES, SYMBOLS, Metric
 from beamloop.errors import InputError
 from beamloop.model.results import Result, TagResult
+from beamloop.model.tags import MOST_JUDGED_TAGS, UNTAGGED
 
 
 def tag_view(result: Result, colours: Mapping[str, str]) -> RenderableType:
@@ -23,9 +24,10 @@ def tag_view(result: Result, colours: Mapping[str, str]) -> RenderableType:
             for it in metrics
         ]
 
+    are_judged = sum(it.name != UNTAGGED for it in result.tags) <= MOST_JUDGED_TAGS
     columns = (Column(name, justify="right") for name in METRIC_NAMES.values())
     table = Table("tag", "", *columns, box=box.SIMPLE_HEAD, pad_edge=False, show_edge=False)
-    for tag in result.tags if result.kind == "steady" else ():
+    for tag in result.tags if result.kind == "steady" and are_judged else ():
         moved = tag_metrics(tag, tag.verdict)
         table.add_row(Text(tag.name, "bold"), "", *(Text(it.value, "bold") for it in moved))
         if tag.verdict.against is not None:

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from beamloop.cli._options import Json, Url, print_json
+from beamloop.model.tags import MOST_JUDGED_TAGS
 
 if TYPE_CHECKING:
     from beamloop.api.wording.completeness_wording import Worded
@@ -15,7 +16,7 @@ def enough(
         int | None, typer.Option(min=0, help="Any epoch of the data set. Default: the current one.")
     ] = None,
     tag: Annotated[
-        str | None, typer.Option(help="Only this tag. Default: all frames, and then each tag.")
+        str | None, typer.Option(help="Only this tag. Default: all frames, and then each of up to 8 tags.")
     ] = None,
     space_group: Annotated[str, typer.Option(help="Such as P43212. Default: that of the cell file.")] = "",
     resolution: Annotated[
@@ -53,7 +54,7 @@ def enough(
             (print_json if as_json else _show)(answer)
             if answer.predicted is None and each == tags[0]:
                 raise typer.Exit(1)
-            if tag is None and not each:
+            if tag is None and not each and len(answer.tags) <= MOST_JUDGED_TAGS + 1:
                 tags += answer.tags
 
 
