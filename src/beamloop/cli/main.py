@@ -30,7 +30,9 @@ GROUPS = {
         "map",
         "leave-out",
         "quality",
+        "datasets",
         "export",
+        "merge",
         "audit",
     ),
     "To run a beamline": (
