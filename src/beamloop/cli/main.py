@@ -37,6 +37,7 @@ GROUPS = {
     ),
     "To run a beamline": (
         "init",
+        "deploy",
         "experiment",
         "cluster",
         "calibrate",
