@@ -82,7 +82,7 @@ def test_a_cluster_without_a_cell_finds_two_forms_and_indexes_its_earlier_epochs
         assert not any(node["alarms"] for node in client.get("nodes"))
 
         page.goto(url)
-        expect(page.locator("#warnings")).to_contain_text("is on offer", timeout=1000 * PATIENCE_S)
+        expect(page.locator("#conditions")).to_contain_text("is on offer", timeout=1000 * PATIENCE_S)
         page.click("#apply-advice")
         expect(page.locator("#reply")).to_contain_text("Accepted")
         results = client.follow(first.epoch, PATIENCE_S)

@@ -72,10 +72,22 @@ def test_status_shows_alarms_silent_nodes_and_staleness(beamline, client, run):
     beamline.stop("agent0")
     beamline.publishing = False
     wait_until(lambda: client.current().edge.stale)
+    wait_until(lambda: "control_down" in [it.code for it in client.conditions().conditions])
     text = run("status")[1]
     assert "STALE" in text
-    assert "silent: agent0" in text
+    assert "No answer from agent0" in text
     assert "ledger0: disk: nearly full" in text
+
+
+def test_check_exits_by_the_worst_condition(beamline, client, run):
+    code, text = run("status", "--check")
+    assert code == 1 and text.startswith("WARNING: A disk is full or failing")
+    beamline.shown = {"epoch": 0, "warnings": ("lost: 5 frames.",)}
+    wait_until(lambda: client.conditions().action.level == "critical")
+    code, text = run("status", "--check", "--json")
+    assert (code, json.loads(text)["conditions"][0]["code"]) == (2, "data_lost")
+    beamline.stop("api0")
+    assert run("status", "--check")[0] == 3
 
 
 def test_status_without_a_result_says_which_node_is_silent(beamline, run):
@@ -84,7 +96,7 @@ def test_status_without_a_result_says_which_node_is_silent(beamline, run):
     beamline.start("api0")
     code, text = wait_until(lambda: (ran := run("status")) and "nodes are well" in ran[1] and ran)
     assert code == 1
-    assert "silent: ledger0" in text
+    assert "No answer from ledger0" in text
     assert "no results yet" in text
 
 
@@ -170,7 +182,8 @@ def test_a_malformed_move_is_refused(moves):
         ({"yield_": "worse", "resolution": "better"}, "mixed", "Sharper, but fewer"),
         ({"yield_": "better", "resolution": "worse"}, "mixed", "More, but less sharp"),
         ({"yield_": "worse", "hit_rate": "better"}, "worse", "Worse more hits, but fewer indexed"),
-        ({"hit_rate": "better"}, "undecided", "More hits yield still open"),
+        ({"hit_rate": "better"}, "undecided", "More hits yield not decided yet"),
+        ({"resolution": "worse"}, "mixed", "Less sharp yield not decided yet"),
     ],
 )
 def test_the_headline_follows_yield_and_does_not_choose_against_resolution(calls, tone, words):

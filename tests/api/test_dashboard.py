@@ -17,9 +17,9 @@ def test_it_answers_first_keeps_names_as_text_and_turns_stale_on_its_own_timer(b
     page.goto(beamline.urls[0])
     expect(page.locator("#headline")).to_have_text("▼Worsemore hits, but fewer indexed")
     expect(page.locator("#change")).to_have_text(f"jet_um 0 → 5 · sample default → {MARKUP}")
-    expect(page.locator("#warnings")).to_contain_text(MARKUP)
+    expect(page.locator("#conditions")).to_contain_text(MARKUP)
     expect(page.locator("#epochs tbody tr")).to_have_count(2)
-    expect(page.locator("#machines")).to_contain_text("nearly full")
+    expect(page.locator("#conditions")).to_contain_text("nearly full")
     expect(page.locator("#freshness")).to_contain_text("LIVE")
     assert page.locator("img").count() == 0
 

@@ -84,7 +84,7 @@ def test_a_move_that_is_still_on_its_way_is_withdrawn_by_stop_or_a_reload(hutch,
     press_move(opened, jet_um="100")
     until(opened, lambda: held)
     then(opened)
-    expect(opened.locator("#reply")).to_contain_text("nothing was moved. Its sender withdrew it")
+    expect(opened.locator("#reply")).to_contain_text("called the command off before it was carried out")
     assert deliver(hutch, held[0])["status"] == "rejected"
     assert not any(hutch.instrument.orders)
 
@@ -303,7 +303,7 @@ def test_a_move_that_got_no_answer_for_half_a_minute_is_withdrawn(hutch, opened)
         press_move(opened, jet_um="100")
         expect(opened.locator("#reply")).to_contain_text("No answer yet")
         skip_half_a_minute(opened)
-    expect(opened.locator("#reply")).to_contain_text(re.compile("settled|✕"))
+    expect(opened.locator("#reply")).to_contain_text("called the command off")
     assert hutch.instrument.orders == []
 
 

@@ -44,7 +44,7 @@ def span_s(page):
 
 def test_the_answer_has_its_basis_and_the_steps_of_the_jet(late, opened):
     expect(opened.locator("#known")).to_have_text("It is within 30%.")
-    expect(opened.locator("#basis")).to_contain_text("from 4,200 frames, at 95% confidence")
+    expect(opened.locator("#basis")).to_contain_text("Compared with epoch 1398, on 4,200 frames")
     news = f"yield halved at {clock(late.now_unix_s + 1)}, and nothing was moved"
     expect(opened.locator("#news")).to_contain_text(news)
     expect(opened.locator("#epochs tbody tr").first).to_contain_text(clock(late.now_unix_s))
@@ -59,6 +59,8 @@ def test_the_timeline_names_the_briefest_stay_and_zooms_over_the_whole_shift(ope
     expect(opened.locator("#timeline .xtitle")).to_contain_text("702 changes")
     until(opened, lambda: span_s(opened) > 12 * 3600)
 
+    expect(opened.locator("#conditions")).to_be_visible()  # It lies above the chart.
+    opened.locator("#timeline").evaluate("(chart) => chart.scrollIntoView({ block: 'center' })")
     box = opened.locator("#timeline .nsewdrag").bounding_box()
     opened.mouse.move(box["x"] + 0.1 * box["width"], box["y"] + box["height"] / 2)
     opened.mouse.down()

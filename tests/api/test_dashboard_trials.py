@@ -94,7 +94,7 @@ def test_a_trials_report_and_the_nodes_fade_while_the_api_is_silent(hutch, opene
     expect(opened.locator("#trial")).to_contain_text("Trying")
     expect(opened.locator("#trial-report")).to_have_css("opacity", "1")
     hutch.stop("api0")
-    for part in ("#trial-report", "#tuned", "#machines"):
+    for part in ("#trial-report", "#tuned", "#machinery"):
         expect(opened.locator(part)).to_have_css("opacity", "0.45")
 
 

@@ -10,7 +10,9 @@ from beamloop.cli._live import LiveView
 
 pytestmark = pytest.mark.system
 
-LINE = "Glimpse, not a result: hit rate about 42%, yield about 31%, in the newest 1,000 frames"
+LINE = (
+    "Rough figures from the newest 1,000 frames, whatever their setting: hit rate about 42%, yield about 31%"
+)
 
 
 def watched(client, seconds, *, terminal):
@@ -33,7 +35,7 @@ def test_the_api_gives_it_without_the_store_and_names_no_epoch(beamline, client)
 
 @pytest.mark.parametrize("terminal", [False, True])
 def test_watch_shows_it_only_while_results_are_stale(beamline, client, terminal):
-    assert "Glimpse" not in watched(client, 0.3, terminal=terminal)
+    assert "Rough figures" not in watched(client, 0.3, terminal=terminal)
     beamline.stop("store0")
     assert LINE in watched(client, 4.5, terminal=terminal)
 

@@ -76,8 +76,8 @@ def site(tmp_path_factory):
 @pytest.mark.system
 def test_status_names_the_detector_until_its_gateway_answers(site):
     code, text = site.unarmed
-    assert (code, "silent: detector" in text, "has been armed" in text) == (1, True, True)
-    wait_until(lambda: "silent" not in site.run("status")[1])
+    assert (code, "No answer from detector" in text, "has been armed" in text) == (1, True, True)
+    wait_until(lambda: "No answer from" not in site.run("status")[1])
 
 
 @pytest.mark.system
@@ -101,7 +101,7 @@ def test_a_knob_set_by_hand_is_confirmed_on_the_dashboard(site, page):
     expect(page.locator("#confirm")).to_be_hidden()
     code, text = site.run("steer", "nozzle_um=75", "--wait", "0.2")
     assert (code, "set nozzle_um by hand" in text) == (0, True)
-    expect(page.locator("#warnings")).to_contain_text("Set nozzle_um to 75")
+    expect(page.locator("#conditions")).to_contain_text("Set nozzle_um to 75")
     page.click("#confirm")
     expect(page.locator("#confirm")).to_be_hidden()
     expect(page.locator("#title")).not_to_have_text("Changing")

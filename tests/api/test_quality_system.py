@@ -149,6 +149,7 @@ def test_the_page_shows_the_merge(site, page):
     page.goto(site.url)
     page.locator("#quality-answer").scroll_into_view_if_needed()
     expect(page.locator("#quality-answer")).to_contain_text("crystals are merged", timeout=100_000)
+    expect(page.locator("#quality-answer")).to_contain_text("Yes, to ")
     expect(page.locator("#quality-shells tr")).to_have_count(12)
     expect(page.locator("#quality-notes")).to_contain_text("are integrated")
 

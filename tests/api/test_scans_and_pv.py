@@ -12,6 +12,7 @@ from beamloop.adapters.result_pv import fields_of
 from beamloop.adapters.scans import Verdicts, find_best
 from beamloop.errors import Refused
 from beamloop.model.results import Coverage, IndexingState, Interval
+from tests.api.situations import situation_of
 from tests.api.support import make_result, make_verdict, wait_until
 
 
@@ -108,11 +109,29 @@ def test_a_trigger_fails_on_a_stale_yield_unless_it_is_after_hits(hutch):
     assert str(verdicts.read()["beamloop_yield"]["value"]) == "nan"
 
 
-def test_the_pv_has_no_alarm_for_trouble_that_has_passed():
-    warned = [fields_of(make_result(warnings=(f"{condition}: text",))) for condition in ("ice", "earlier")]
-    assert [(fields["alarm"]["severity"], len(fields["warnings"])) for fields in warned] == [(1, 1), (0, 1)]
+@pytest.mark.parametrize(
+    ("warning", "severity", "codes"),
+    [
+        ("earlier: text", 0, []),
+        ("salt: text", 0, ["stray_spots"]),
+        ("ice: text", 1, ["ice"]),
+        ("lost: text", 2, ["data_lost"]),
+    ],
+)
+def test_the_pv_has_the_severity_of_the_worst_condition(warning, severity, codes):
+    result = make_result(warnings=(warning,))
+    fields = fields_of(result, situation_of(result=result))
+    assert (fields["alarm"]["severity"], fields["conditions"], fields["warnings"]) == (
+        severity,
+        codes,
+        [warning],
+    )
+
+
+def test_the_pv_is_invalid_while_the_conditions_are_not_known():
+    assert fields_of(make_result(), None)["alarm"] == {"severity": 3, "message": "conditions unknown"}
 
 
 def test_the_pv_is_invalid_while_its_yield_is_stale():
-    fresh, stale = fields_of(make_result()), fields_of(with_stale_yield(make_result()))
+    fresh, stale = (fields_of(it, situation_of()) for it in (make_result(), with_stale_yield(make_result())))
     assert [(it["alarm"]["severity"], it["stale"]) for it in (fresh, stale)] == [(0, False), (3, True)]

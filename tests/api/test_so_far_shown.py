@@ -22,12 +22,14 @@ def test_the_terminal_gives_a_statement_no_symbol_and_no_word_of_a_verdict():
     with console.capture() as panel:
         console.print(result_view(result, make_result()))
     for text in panel.get(), result_line(result).plain:
-        assert WORDS in text and "1,436 indexed a second in the last 3 s, and 981 over the stay" in text
+        assert (
+            WORDS in text and "1,436 indexed a second in the last 3 s, and 981 at this setting so far" in text
+        )
         assert SYMBOLS["better"] not in text and "better" not in text.lower()
 
 
 def test_the_pv_keeps_a_statement_apart_from_the_verdict():
-    fields = fields_of(make_result(**SHOWN))
+    fields = fields_of(make_result(**SHOWN), None)
     assert fields["so_far"]["yield"] == {"call": "higher", "held_s": 2.2}
     assert (fields["yield"]["verdict"], fields["headline"]) == ("undecided", "Too early to tell")
 
@@ -55,8 +57,8 @@ def test_the_page_shows_a_statement_without_the_colour_of_a_verdict(beamline, pa
     beamline.shown = SHOWN
     page.goto(beamline.urls[0])
     expect(page.locator("#so-far")).to_have_text(WORDS)
-    expect(page.locator("#sure")).to_have_text("Not sure of yield · 22,000 frames")
-    expect(page.locator("#now")).to_have_text("1,400 indexed/s last 3 s · 980 this stay")
+    expect(page.locator("#sure")).to_have_text("No verdict on the yield yet · 22,000 frames")
+    expect(page.locator("#now")).to_have_text("1,400 indexed/s last 3 s · 980 at this setting")
     expect(page.locator("#answer")).to_contain_class("undecided")
     place = page.locator("#metrics").bounding_box()["y"]
     beamline.shown = SHOWN | {

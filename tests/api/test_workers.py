@@ -9,10 +9,12 @@ from beamloop.api.documents import NodeReport
 from beamloop.api.metrics import _Scrape
 from beamloop.api.monitor import Monitor
 from beamloop.api.workers import summarised, worker_reports
+from beamloop.cli._conditions import situation_lines
 from beamloop.cli._nodes import node_view
 from beamloop.config.cluster import Node
 from beamloop.net.health import WorkerHealth
 from beamloop.net.restarts import Restart
+from tests.api.situations import situation_of
 from tests.refine.test_brokers_and_workers import Site
 
 
@@ -27,7 +29,7 @@ async def states(site):
 def text_of(nodes):
     console = Console(width=500)
     with console.capture() as captured:
-        console.print(node_view(nodes))
+        console.print(node_view(nodes), *situation_lines(situation_of(nodes)))
     return captured.get()
 
 
@@ -89,7 +91,7 @@ def test_a_worker_outside_the_cluster_file_may_leave():
 def test_a_thousand_workers_take_a_few_rows_and_those_in_trouble_are_named():
     seen = [WorkerHealth(f"w{n}", "ready", 64, 0.0) for n in range(900)]
     seen += [
-        WorkerHealth("w900", "ready", 64, 0.0, (Restart(30.0, True),)),
+        WorkerHealth("w900", "ready", 64, 0.0, (Restart(3.0, True),)),
         WorkerHealth("w901", "stuck", 64, 9),
     ]
     seen += [WorkerHealth("w0", "left", 64, 3.0), WorkerHealth("job-1", "left", 64, 3.0)]
@@ -98,8 +100,8 @@ def test_a_thousand_workers_take_a_few_rows_and_those_in_trouble_are_named():
     assert sum(row.count for row in rows) == 1001 and len(msgspec.json.encode(rows)) < 3000
     text = text_of(rows)
     assert "901 of 1,000 nodes are well" in text and "57,664 slots" in text
-    assert "answering none): w901" in text and "silent: w902, w903" in text and "86 more workers" in text
-    assert "w900 died and was restarted 30 s ago" in text and "ten minutes: job-1" in text
+    assert "stuck on w901" in text and "No answer from w902, w903" in text and "and 7 more" in text
+    assert "w900 died" in text and "ten minutes: job-1" in text
     [family] = (it for it in _Scrape(reports, None).collect() if it.name == "beamloop_workers_by_state")
     counts = {sample.labels["state"]: sample.value for sample in family.samples}
     assert counts == {"ready": 901, "stuck": 1, "silent": 98, "left": 1}

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from beamloop.cli.main import main
@@ -5,6 +7,7 @@ from beamloop.config.cluster import machine_of
 from beamloop.config.file import read_cluster
 from beamloop.deploy.machine import nodes_on
 from beamloop.net.access import credentials_of
+from beamloop.science.geometry import tiled_geometry
 
 
 def init(*arguments):
@@ -57,3 +60,22 @@ def test_a_broken_file_is_named_before_anything_is_written(tmp_path, capsys, opt
     assert init(tmp_path / "site", option, tmp_path / "broken") == 1
     assert "line 1" in capsys.readouterr().err.lower()
     assert not (tmp_path / "site").exists()
+
+
+@pytest.mark.parametrize(
+    ("line", "instead", "words", "cure"),
+    [
+        ("clen", "", "distance_mm", ["--distance-mm=120"]),
+        ("adu_per_photon", "adu_per_photon = 30", "calibrat", None),
+        ("adu_per_photon", "adu_per_photon = 1\nmask = /m\nmask_file = absent.h5", "absent.h5", None),
+    ],
+)
+def test_a_geometry_that_the_nodes_would_refuse_is_refused(tmp_path, capsys, line, instead, words, cure):
+    text = tiled_geometry((64, 64), 0.2, 100.0, 12000.0).text()
+    (geom := tmp_path / "a.geom").write_text(f"{instead}\n{re.sub(f'(?m)^.*{line} .*$', '', text)}")
+    assert init(tmp_path / "new" / "site", "--geom", geom) == 1
+    assert words in capsys.readouterr().err
+    assert list(tmp_path.iterdir()) == [geom]
+    if cure:
+        assert init(tmp_path / "site", "--geom", geom, *cure) == 0
+        assert read_cluster(tmp_path / "site/cluster.toml").detector.distance_mm == 120

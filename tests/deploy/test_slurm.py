@@ -4,7 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
-SCRIPT = Path(__file__).parents[2] / "deploy" / "workers.sbatch"
+SCRIPT = Path(__file__).parents[2] / "src/beamloop/deploy/templates" / "workers.sbatch"
 
 
 def test_the_step_outlives_a_failed_node_as_the_job_does(tmp_path):

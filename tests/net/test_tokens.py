@@ -3,7 +3,6 @@
 import errno
 import hmac
 import shutil
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -91,11 +90,3 @@ def test_an_api_with_read_only_credentials_serves_this_experiments_tokens(tmp_pa
     assert "cannot be replaced: Read-only file system" in caplog.text
     assert renew_tokens(cluster)
     assert served == tuple((keys / name).read_text().strip() for name in ("view.token", "steer.token"))
-
-
-def test_the_shipped_service_may_write_the_tokens_beside_its_cluster_file():
-    lines = (Path(__file__).parents[2] / "deploy/beamloop.service").read_text().splitlines()
-    unit = dict(it.split("=", 1) for it in lines if "=" in it)
-    assert Path(unit["ReadWritePaths"].lstrip("-")) == Path(unit["ExecStart"].split()[-1]).with_name(
-        "credentials"
-    )

@@ -12,11 +12,14 @@ from typing import Any
 import msgspec
 
 from beamloop.api.client.client import Client
+from beamloop.api.client.polled import Polled
+from beamloop.api.conditions.documents import Situation
 from beamloop.api.wording.wording import METRIC_NAMES, headline, intervals, yield_is_stale
 from beamloop.errors import InputError, require
-from beamloop.model.results import EARLIER, Interval, Result, SoFar
+from beamloop.model.results import Interval, Result, SoFar
 
-_MINOR, _INVALID = 1, 3  # Alarm severities.
+_SEVERITIES = {"ok": 0, "warning": 1, "critical": 2, "unknown": 3}  # NO_ALARM, MINOR, MAJOR and INVALID.
+CONDITIONS_EVERY_S, CONDITIONS_GOOD_FOR_S = 1.0, 6.0
 
 _METRIC = ("S", None, [("value", "d"), ("low", "d"), ("high", "d"), ("verdict", "s")])
 _RATES = ("yield", "hit_rate", "index_rate")
@@ -44,20 +47,25 @@ _FIELDS = [
     ("knob_names", "as"),
     ("knob_values", "ad"),
     ("warnings", "as"),
+    ("conditions", "as"),
+    ("severity", "s"),
 ]
 
 
-def fields_of(result: Result) -> dict[str, Any]:
+def fields_of(result: Result, situation: Situation | None) -> dict[str, Any]:
     """Every field, each time. A number that is not known is NaN, and `against` is then -1."""
     edge, remote, verdict, words = result.edge, result.remote, result.verdict, headline(result)
     knobs = {knob: value for knob, value in result.setting.items() if not isinstance(value, str)}
     stale = "stale" if edge.stale else "yield is stale: no hit is being indexed" * yield_is_stale(result)
-    ongoing = [warning for warning in result.warnings if not warning.startswith(f"{EARLIER}:")]
-    severity = _INVALID if stale else _MINOR if ongoing else 0
+    level, conditions = (situation.action.level, situation.conditions) if situation else ("unknown", ())
+    titles = [it.title for it in conditions if it.severity != "info"] if situation else ["conditions unknown"]
     seconds, nanoseconds = divmod(time.time_ns(), 10**9)
     return {
         "value": result.figures.yield_.value if result.figures.yield_ else math.nan,
-        "alarm": {"severity": severity, "message": stale or "; ".join(ongoing)},
+        "alarm": {
+            "severity": _SEVERITIES["unknown" if stale else level],
+            "message": "; ".join(filter(None, [stale, *titles])),
+        },
         "timeStamp": {"secondsPastEpoch": seconds, "nanoseconds": nanoseconds},
         **{name: result[name] for name in ("version", "epoch", "run", "kind", "state")},
         **{name: edge[name] for name in ("missing", "hits", "age_s")},
@@ -74,6 +82,8 @@ def fields_of(result: Result) -> dict[str, Any]:
         "knob_names": list(knobs),
         "knob_values": list(knobs.values()),
         "warnings": list(result.warnings),
+        "conditions": [condition.code for condition in conditions],
+        "severity": level,
     }
 
 
@@ -89,7 +99,9 @@ class ResultPv:
     def __init__(self, client: Client) -> None:
         self._client = client
         self._type = require("p4p.nt", "epics").NTScalar.buildType("d", extra=_FIELDS)
-        first = self._type(fields_of(client.current()))
+        self._situation = Polled(client.conditions, CONDITIONS_EVERY_S, CONDITIONS_GOOD_FOR_S)
+        self._situation.refresh()
+        first = self._type(fields_of(client.current(), self._situation.latest()))
         self._pv = require("p4p.server.thread", "epics").SharedPV(initial=first)
 
     @contextmanager
@@ -109,4 +121,4 @@ class ResultPv:
 
     def follow(self, seconds: float = math.inf) -> None:
         for result in self._client.watch(seconds):
-            self._pv.post(self._type(fields_of(result)))
+            self._pv.post(self._type(fields_of(result, self._situation.latest())))

@@ -9,6 +9,7 @@ from starlette.requests import ClientDisconnect
 
 from beamloop.api.commissioning.routes import add_commissioning_routes
 from beamloop.api.completeness import add_completeness_routes
+from beamloop.api.conditions.routes import add_condition_routes
 from beamloop.api.dashboard import add_dashboard
 from beamloop.api.display import add_display_routes, add_insight_routes
 from beamloop.api.documents import Problem
@@ -31,6 +32,7 @@ def make_app(services: Services, trials: Trials, live: LiveViewer, shots: ShotRo
     routes = Routes(app)
     add_result_routes(routes, services)
     add_command_routes(routes, services)
+    add_condition_routes(routes, services.watcher)
     add_trial_routes(routes, services, trials)
     add_commissioning_routes(routes, services)
     add_display_routes(routes, services)

@@ -1,15 +1,17 @@
-"""Prometheus metrics: every node's health and the current result, from any one API process."""
+"""Prometheus metrics: the conditions, every node's health and the current result, from any one API process."""
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from fastapi import FastAPI, Response
 from msgspec import UNSET
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from beamloop.api.conditions.catalogue import KINDS
+from beamloop.api.conditions.documents import Condition
 from beamloop.api.documents import NodeReport
 from beamloop.api.services import Services
 from beamloop.api.wording.wording import intervals
@@ -30,9 +32,10 @@ def add_metrics(app: FastAPI, services: Services) -> None:
     @app.get("/metrics", response_class=Response)
     async def metrics() -> Response:
         """Prometheus metrics of the whole cluster. They are served also while results are not."""
-        nodes, result = await services.monitor.reports(), services.feed.held()
+        situation = await services.watcher.situation()
+        nodes, result = services.watcher.nodes, services.feed.held()
         windows = services.feed.windows(result.epoch, NOW_WINDOWS)[-NOW_WINDOWS:] if result else []
-        scrape = _Scrape(nodes, result, windows)
+        scrape = _Scrape(nodes, result, windows, situation.conditions, services.watcher.totals.counts)
         return Response(generate_latest(scrape), media_type=CONTENT_TYPE_LATEST)
 
 
@@ -41,8 +44,14 @@ class _Scrape:
     nodes: Sequence[NodeReport]
     result: Result | None
     windows: Sequence[Window] = ()  # The newest of the result's epoch.
+    conditions: Sequence[Condition] = ()
+    totals: Mapping[str, int] = field(default_factory=dict)
 
     def collect(self) -> Iterator[Metric]:
+        yield from _condition_metrics(self.conditions)
+        for name, total in self.totals.items():
+            words = f"The {name} of all epochs, since this API process started."
+            yield CounterMetricFamily(f"beamloop_counted_{name}", words, total)
         # Workers that the cluster file does not list have a new name at each start, so none gets a series of its own.
         yield from _node_metrics([node for node in self.nodes if node.role != "worker"])
         yield from _worker_metrics([node for node in self.nodes if node.role == "worker"])
@@ -57,6 +66,17 @@ class _Scrape:
             yield from _result_metrics(self.result)
             yield from _rate_metrics(self.result, self.windows)
             yield from _warning_metrics(self.result)
+
+
+def _condition_metrics(conditions: Sequence[Condition]) -> Iterator[Metric]:
+    since = {condition.code: condition.since_unix_s for condition in conditions}
+    holds = GaugeMetricFamily("beamloop_condition", "1 while it holds.", labels=["code", "severity"])
+    began = GaugeMetricFamily("beamloop_condition_start_time_seconds", "When it began.", labels=["code"])
+    for code, kind in KINDS.items():
+        holds.add_metric([code, kind.severity], code in since)
+    for code, unix_s in since.items():
+        began.add_metric([code], unix_s)
+    yield from (holds, began)
 
 
 def _node_metrics(nodes: Sequence[NodeReport]) -> Iterator[Metric]:

@@ -1,4 +1,4 @@
-"""Every node's health, asked for only while somebody is looking."""
+"""Every node's health. Those who ask within half a second share one look."""
 
 import asyncio
 import math

@@ -5,6 +5,7 @@ from contextlib import closing
 from typing import NoReturn, TypeVar
 
 from beamloop.api.coalesce import Coalescer
+from beamloop.api.conditions.watcher import Watcher
 from beamloop.api.feed import Feed
 from beamloop.api.monitor import Monitor
 from beamloop.api.stream import Broadcast
@@ -38,6 +39,7 @@ class Services:
         self.broadcast = Broadcast(host, self.feed, self.trial_store)
         self.steering = Steering(host, cluster)
         self.monitor = Monitor(host, cluster)
+        self.watcher = Watcher(host, cluster, self.store, self.feed, self.monitor)
         self.metric_node = next((Caller(host, node.address) for node in cluster.nodes("metric")), None)
         self.glimpse = Coalescer(self._ask_for_glimpse)
         self._glimpsers = [
@@ -52,6 +54,7 @@ class Services:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self.broadcast.run())
                     tasks.create_task(self.monitor.run())
+                    tasks.create_task(self.watcher.run())
                     tasks.create_task(self.glimpse.run())
                     tasks.create_task(self.trial_store.follow())
                     await self.feed.run()

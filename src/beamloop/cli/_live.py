@@ -1,21 +1,20 @@
 """The live view that `watch` and `demo` show."""
 
-import math
 import time
 from collections.abc import Iterable
-from contextlib import closing, suppress
-from threading import Event, Thread
+from contextlib import closing
+from threading import Event
 
 from msgspec.structs import astuple, replace
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 
 from beamloop.api.client.client import Client
+from beamloop.api.client.polled import Polled
 from beamloop.api.wording.wording import headline, yield_is_stale
+from beamloop.cli._conditions import answer_lines, condition_lines
 from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view
 from beamloop.cli._user_metrics import fetch, lines
-from beamloop.errors import BeamloopError, Unreachable
-from beamloop.model.glimpse import Glimpse
 from beamloop.model.results import Result
 from beamloop.model.user_metrics import UserMetric
 
@@ -24,6 +23,7 @@ PANEL_LINES = 25
 MAX_EARLIER_EPOCHS = 8
 LINE_EVERY_S = 5.0
 GLIMPSE_EVERY_S, GLIMPSE_SHOWN_FOR_S = 0.5, 2.5
+CONDITIONS_EVERY_S, CONDITIONS_SHOWN_FOR_S = 1.0, 6.0
 
 
 class LiveView:
@@ -34,7 +34,8 @@ class LiveView:
         self.done = Event()
         self._client = client
         self._console = console
-        self._glimpses = _Glimpses(client)
+        self._glimpse = Polled(client.glimpse, GLIMPSE_EVERY_S)
+        self._situation = Polled(client.conditions, CONDITIONS_EVERY_S, CONDITIONS_SHOWN_FOR_S)
 
     def show(self, seconds: float) -> None:
         with closing(self._client.watch(seconds)) as results:
@@ -45,17 +46,25 @@ class LiveView:
         with Live(console=self._console, auto_refresh=False, vertical_overflow="crop") as live:
             for result in results:
                 epochs = earlier.before(result)
+                wrong = []
+                if situation := self._situation.latest():
+                    wrong = [
+                        *answer_lines(situation),
+                        *(next(condition_lines(it)) for it in situation.conditions),
+                    ]
+                against = epochs.get(result.verdict.against)
                 parts: list[RenderableType] = [
-                    result_view(result, epochs.get(result.verdict.against), earlier.own)
+                    result_view(result, against, earlier.own, with_warnings=False),
+                    *wrong,
                 ]
                 parts += [plain(self.note, "italic")] * bool(self.note)
-                if glimpse := self._glimpses.line(result):
+                if glimpse := self._glimpse_line(result):
                     parts.insert(0, plain(glimpse, "italic"))
                 notes = (
                     bool(glimpse)
                     + bool(headline(result).so_far)
                     + bool(result.indexed_per_s)
-                    + len(result.warnings)
+                    + len(wrong)
                     + len(result.jet_steps)
                     + len(lines(earlier.own, result, None))
                 )
@@ -70,9 +79,10 @@ class LiveView:
     def _print_lines(self, results: Iterable[Result]) -> None:
         """A line when the answer changes, and now and then while it does not."""
         said, noted, due_s = None, "", 0.0
-        earlier = _EarlierEpochs(self._client)
+        earlier, told = _EarlierEpochs(self._client), dict[str, str]()
         for result in results:
             earlier.before(result)
+            told = self._print_conditions(told)
             if self.note != noted:
                 self._console.print(plain(noted := self.note), soft_wrap=True)
             news = (
@@ -87,42 +97,31 @@ class LiveView:
             if news != said or time.monotonic() >= due_s:
                 self._console.print(result_line(result, earlier.own), soft_wrap=True)
                 said, due_s = news, time.monotonic() + LINE_EVERY_S
-            if glimpse := self._glimpses.line(result):
+            if glimpse := self._glimpse_line(result):
                 self._console.print(plain(glimpse), soft_wrap=True)
             if self.done.is_set():
                 return
 
+    def _print_conditions(self, told: dict[str, str]) -> dict[str, str]:
+        """Says what has begun or ended. `told` has the titles of those that held, by code, and is returned anew."""
+        if (situation := self._situation.latest()) is None:
+            return told
+        titles = {it.code: it.title for it in situation.conditions}
+        lines = [plain(f"Ended: {title}") for code, title in told.items() if code not in titles]
+        lines += [line for it in situation.conditions if it.code not in told for line in condition_lines(it)]
+        for line in lines:
+            self._console.print(line, soft_wrap=True)
+        return titles
 
-class _Glimpses:
-    """Fetched beside the view, and only while results are stale."""
-
-    def __init__(self, client: Client) -> None:
-        self._client = client
-        self._latest: tuple[Glimpse, float] | None = None  # With when it was asked for.
-        self._fetching: Thread | None = None
-        self._due_s = -math.inf
-
-    def line(self, current: Result) -> str:
+    def _glimpse_line(self, current: Result) -> str:
         """Empty unless the result is stale and the glimpse is not."""
-        if not is_stale(current):
-            return ""
-        if (now_s := time.monotonic()) >= self._due_s and not (self._fetching and self._fetching.is_alive()):
-            self._due_s = now_s + GLIMPSE_EVERY_S
-            self._fetching = Thread(target=self._fetch, args=(now_s,), daemon=True)
-            self._fetching.start()
-        if self._latest is None:
-            return ""
-        glimpse, asked_s = self._latest
-        if not glimpse.frames or glimpse.age_s + now_s - asked_s > GLIMPSE_SHOWN_FOR_S:
+        glimpse = self._glimpse.latest() if is_stale(current) else None
+        if not glimpse or not glimpse.frames or glimpse.age_s + self._glimpse.age_s > GLIMPSE_SHOWN_FOR_S:
             return ""
         return (
-            f"Glimpse, not a result: hit rate {_about(glimpse.hit_rate)}, yield {_about(glimpse.yield_)}, "
-            f"in the newest {glimpse.frames:,} frames, whatever their setting."
+            f"Rough figures from the newest {glimpse.frames:,} frames, whatever their setting: "
+            f"hit rate {_about(glimpse.hit_rate)}, yield {_about(glimpse.yield_)}."
         )
-
-    def _fetch(self, asked_s: float) -> None:
-        with suppress(BeamloopError):
-            self._latest = self._client.glimpse(), asked_s
 
 
 def _about(share: float | None) -> str:
@@ -130,24 +129,18 @@ def _about(share: float | None) -> str:
 
 
 class _EarlierEpochs:
-    """Fetched beside the view, so that an API that hangs cannot hold up the turn to stale."""
-
     def __init__(self, client: Client) -> None:
         self._client = client
+        self._results = Polled(self._fetch, every_s=1.0)
+        self._epoch = -1
         self.own: list[UserMetric] = []
-        self._results: list[Result] = []
-        self._fetching: Thread | None = None
-        self._due = (-1, 0.0)
 
     def before(self, current: Result) -> dict[int | None, Result]:
-        now_s = time.monotonic()
-        if (current.epoch, now_s) >= self._due and not (self._fetching and self._fetching.is_alive()):
-            self._due = (current.epoch, now_s + 1.0)
-            self._fetching = Thread(target=self._fetch, daemon=True)
-            self._fetching.start()
-        return {r.epoch: r for r in self._results if r.kind == "steady" and r.epoch < current.epoch}
+        results = self._results.latest(hurry=current.epoch > self._epoch) or []
+        self._epoch = current.epoch
+        return {r.epoch: r for r in results if r.kind == "steady" and r.epoch < current.epoch}
 
-    def _fetch(self) -> None:
-        with suppress(Unreachable):
-            self._results = self._client.epochs(last=4 * MAX_EARLIER_EPOCHS)
-            self.own = fetch(self._client, *(result.epoch for result in self._results))
+    def _fetch(self) -> list[Result]:
+        results = self._client.epochs(last=4 * MAX_EARLIER_EPOCHS)
+        self.own = fetch(self._client, *(result.epoch for result in results))
+        return results

@@ -1,4 +1,4 @@
-"""The nodes' health as it looks in a terminal."""
+"""Which nodes there are, as it looks in a terminal. What is wrong with them is among the conditions."""
 
 from collections.abc import Iterator, Sequence
 
@@ -9,7 +9,6 @@ from beamloop.api.documents import NodeReport
 from beamloop.api.next_machine import lacking_spares, waits_for
 from beamloop.cli._render import plain
 
-_TROUBLES = {"silent": "silent", "stuck": "stuck (holding hits and answering none)", "starting": "starting"}
 _CHANGING = ("joining", "draining")
 
 
@@ -17,11 +16,7 @@ def node_view(nodes: Sequence[NodeReport]) -> RenderableType:
     expected = [node for node in nodes if node.state not in ("left", "retired", *_CHANGING)]
     well = [node for node in expected if node.state in ("ready", "standby") and not node.alarms]
     lines = [Text(f"{_count(well):,} of {_count(expected):,} nodes are well."), _worker_line(nodes)]
-    for state, words in _TROUBLES.items():
-        if names := [node.name for node in nodes if node.state == state]:
-            lines.append(plain(f"! {words}: {', '.join(names)}", "bold red"))
-    lines += [plain(f"! {node.name}: {alarm}", "bold yellow") for node in nodes for alarm in node.alarms]
-    return Group(*lines, *_change_lines(nodes), *_restart_lines(nodes), *_build_lines(nodes))
+    return Group(*lines, *_change_lines(nodes), *_build_lines(nodes))
 
 
 def _count(nodes: Sequence[NodeReport]) -> int:
@@ -65,18 +60,6 @@ def _change_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
         )
 
 
-def _restart_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
-    stopped = []
-    for node in nodes:
-        if deaths := [restart for restart in node.restarts if restart.died]:
-            often = f", {len(deaths)} times in the last hour" if len(deaths) > 1 else ""
-            yield plain(f"! {node.name} died and was restarted {_ago(deaths[0].ago_s)}{often}.", "yellow")
-        elif node.restarts:
-            stopped.append(f"{node.name} ({_ago(node.restarts[0].ago_s)})")
-    if stopped:
-        yield plain(f"Restarted after an orderly stop: {', '.join(stopped)}.")
-
-
 def _build_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
     builds = sorted({node.build for node in nodes} - {""})
     for build in builds:
@@ -90,7 +73,3 @@ def _build_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
         yield plain(f"It is safe to restart one machine, with exceptions. {lacking}")
     else:
         yield plain("It is safe to restart one machine.")
-
-
-def _ago(seconds: float) -> str:
-    return f"{seconds:.0f} s ago" if seconds < 90 else f"{seconds / 60:.0f} min ago"

@@ -14,6 +14,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from beamloop.api.wording.wording import (
+    INDEXED_AT,
     SYMBOLS,
     basis_text,
     centre_is_silent,
@@ -62,7 +63,9 @@ def plain(text: str, style: str = "") -> Text:
     return Text(printable(text), style)
 
 
-def result_view(result: Result, against: Result | None, own: Sequence[UserMetric] = ()) -> RenderableType:
+def result_view(
+    result: Result, against: Result | None, own: Sequence[UserMetric] = (), *, with_warnings: bool = True
+) -> RenderableType:
     tone, title, detail, of_trial, so_far = astuple(headline(result))
     against = None if of_trial else against
     stale = is_stale(result)
@@ -100,7 +103,7 @@ def result_view(result: Result, against: Result | None, own: Sequence[UserMetric
         parts.append(tag_view(result, COLOURS))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
     since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
-    for warning in result.warnings:
+    for warning in result.warnings * with_warnings:
         has_passed = warning.startswith(f"{EARLIER}:")
         parts.append(plain(f" {warning}", "dim") if has_passed else plain(f"! {warning}", "bold yellow"))
     age = "stale" if stale else f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state
@@ -186,13 +189,12 @@ def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
         position_text(result),
         values or "no rates yet",
         *filter(None, [indexed_rate_text(result)]),
-        *["indexed at the hutch"] * (result.indexer == "hutch"),
+        *[INDEXED_AT["hutch"]] * (result.indexer == "hutch"),
         f"{coverage.included:,} of {coverage.captured:,} frames",
         *map(str.strip, _user_metrics.lines(own, result, None)),
         *map(tag_line, result.tags),
         *filter(None, [result.verdict.detail * (not of_trial)]),
         *(f"* {news}" for news in step_news(result)),
-        *(f"! {warning}" for warning in result.warnings),
     ]
     return plain(" | ".join(parts))
 
@@ -241,17 +243,19 @@ def _coverage_table(result: Result) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row(" counted", _counts(edge.coverage), f"{edge.hits:,} hits, {edge.missing:,} frames missing")
     table.add_row(
-        " refined",
+        " analysed",
         _counts(remote.coverage),
         f"{remote.indexed:,} of {remote.hits_refined:,} hits indexed",
     )
-    table.add_row(" to come", f"{remote.hits_pending:,} hits pending, {remote.hits_shed:,} shed")
+    table.add_row(
+        " to come", f"{remote.hits_pending:,} hits under way, {remote.hits_shed:,} put off until later"
+    )
     if (near := edge.near_misses) is not UNSET and (near.kept or near.not_kept):
         table.add_row(" near miss", f"{near.kept:,} frames kept", f"{near.not_kept:,} not kept")
     if hutch := result.hutch:
         shown = ", which the figures above rest on" * (result.indexer == "hutch")
         table.add_row(
-            " at hutch", f"{hutch.hits_sampled:,} hits sampled", f"{hutch.indexed:,} indexed{shown}"
+            " beamline", f"{hutch.hits_sampled:,} hits sampled", f"{hutch.indexed:,} indexed{shown}"
         )
     return table
 

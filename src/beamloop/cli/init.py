@@ -19,6 +19,16 @@ def init(
         Path | None, typer.Option(help="The sample's unit cell, likewise. Default: find it.")
     ] = None,
     rate_hz: Annotated[float, typer.Option(min=0.001, help="The detector's mean frame rate.")] = 1000.0,
+    distance_mm: Annotated[
+        float | None, typer.Option(help="The detector distance, if the geometry lacks it.")
+    ] = None,
+    photon_ev: Annotated[
+        float | None, typer.Option(help="The photon energy, if the geometry lacks it.")
+    ] = None,
+    calibration: Annotated[
+        Path | None, typer.Option(help="From `beamloop calibrate`, unless pixels are photon counts.")
+    ] = None,
+    mask: Annotated[Path | None, typer.Option(help="An .npy file that is true for bad pixels.")] = None,
     edge: Annotated[list[str] | None, typer.Option(help="An edge machine. Repeat it for each.")] = None,
     control: Annotated[
         list[str] | None, typer.Option(help="A control machine: one, or three for etcd.")
@@ -37,18 +47,22 @@ def init(
 ) -> None:
     """Write a cluster file and its credentials. Without machine names, everything runs on loopback."""
     import shlex
-    import shutil
 
     from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
     from beamloop.deploy.edge_disks import one_disk_advice
-    from beamloop.deploy.starter import Machines, starter_file
+    from beamloop.deploy.starter import Machines, starter_file, write_checked
     from beamloop.errors import InputError
     from beamloop.net.trust.credentials import make_credentials
     from beamloop.science.cell import read_cell
     from beamloop.science.geometry import read_geometry
 
     cluster_file, inputs = folder / "cluster.toml", {"detector.geom": geom, "sample.cell": cell}
+    detector: dict[str, float | str | None] = {"distance_mm": distance_mm, "photon_ev": photon_ev}
+    detector |= {
+        "calibration": calibration.name if calibration else None,
+        "mask": mask.name if mask else None,
+    }
     for path in (cluster_file, folder / "credentials"):
         if path.exists():
             raise InputError(f"{path} exists, and a running cluster may depend on it. Choose another folder.")
@@ -65,11 +79,8 @@ def init(
         names[1] = ""
     machines = Machines(*(list(dict.fromkeys(hosts or ())) for hosts in (edge, control, centre, worker)))
     try:
-        folder.mkdir(parents=True, exist_ok=True)
-        for source in filter(None, inputs.values()):
-            if source.resolve().parent != folder.resolve():
-                shutil.copyfile(source, folder / source.name)
-        cluster_file.write_text(starter_file(machines, names[0], names[1], rate_hz, slots, port), "utf-8")
+        text = starter_file(machines, names[0], names[1], rate_hz, slots, port, detector)
+        write_checked(cluster_file, text, [path for path in (geom, cell, calibration, mask) if path])
         make_credentials(folder / "credentials", map(machine_of, read_cluster(cluster_file).node))
     except OSError as error:
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None

@@ -56,7 +56,8 @@ def _show(answer: "WordedMerge") -> None:
     from beamloop.cli._render import plain, show
 
     sample = "This sample" if answer.sample is None else f"Sample {answer.sample}"
-    show(plain(f"{sample}{f', tag {answer.aim.tag}' * bool(answer.aim.tag)}: {answer.headline}", "bold"))
+    words = f"{answer.answer} {answer.headline}".lstrip()
+    show(plain(f"{sample}{f', tag {answer.aim.tag}' * bool(answer.aim.tag)}: {words}", "bold"))
     if figures := answer.figures:
         names = "Shell (Å)", "Reflections", "Complete", "Multiplicity", "CC1/2", "Rsplit", "I/sigma"
         table = Table(*(Column(name, justify="right") for name in names), box=box.SIMPLE_HEAD)

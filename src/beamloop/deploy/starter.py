@@ -1,15 +1,21 @@
 """A first cluster file, from the names of the machines."""
 
+import filecmp
 import itertools
+import shutil
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 
 from beamloop.config.api import DEFAULT_PORT
-from beamloop.config.cluster import Node, Role
+from beamloop.config.cluster import Cluster, Node, Role
+from beamloop.config.file import read_cluster
 from beamloop.deploy.layout import WORKERS_PER_BROKER
+from beamloop.errors import InputError
 
 LOOPBACK = "127.0.0.1"
 FIRST_PORT = 7400
@@ -23,8 +29,7 @@ data = "data"
 [detector]
 geometry = {geometry}
 rate_hz = {rate_hz}
-# calibration = "calibration.npz"    # Without it, pixels are photon counts.
-# mask = "mask.npy"
+{detector}
 
 [indexing]
 {cell}
@@ -46,6 +51,10 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 [store]
 kind = {store}
 """
+_EXAMPLES = {
+    "calibration": '"calibration.npz"    # Without it, pixels are photon counts.',
+    "mask": '"mask.npy"',
+}
 _WITHOUT_A_CELL = "Without it, the cell is sought in the first hits, and offered."
 _ONE_ARCHIVE = """
 # Both archive nodes are on {}. Link DATA/archive1 to a second disk there, or move it to another machine.
@@ -65,8 +74,15 @@ class Machines:
 
 
 def starter_file(
-    machines: Machines, geometry: str, cell: str, rate_hz: float, slots: int, first_port: int
+    machines: Machines,
+    geometry: str,
+    cell: str,
+    rate_hz: float,
+    slots: int,
+    first_port: int,
+    detector: Mapping[str, float | str | None] | None = None,
 ) -> str:
+    """`detector` has further keys of that table. Those that are None are left out."""
     edges = machines.edge or [LOOPBACK]
     controls = machines.control or edges[: 3 if len(edges) >= 3 else 1]
     centres = machines.centre or controls
@@ -106,7 +122,50 @@ def starter_file(
     texts = {key: msgspec.json.encode(value).decode() for key, value in values.items()}
     texts["cell"] = f"cell = {texts['cell']}" if cell else f"# cell = {texts['cell']}    # {_WITHOUT_A_CELL}"
     standby = "".join(_STANDBY.format(f"{host}:{first_port}") for host in edges[1:2])
-    head = _HEAD.format(**texts, standby=standby)
+    given = {key: value for key, value in (detector or {}).items() if value is not None}
+    examples = [f"# {key} = {example}" for key, example in _EXAMPLES.items() if key not in given]
+    more = msgspec.toml.encode(given).decode() + "\n".join(examples)
+    head = _HEAD.format(**texts, standby=standby, detector=more.rstrip())
     if len(archives) == 1 and {*edges} != {*archives}:
         head += _ONE_ARCHIVE.format(archives[0])
     return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])
+
+
+def write_checked(cluster_file: Path, text: str, inputs: Sequence[Path]) -> None:
+    """Writes the file, and copies the inputs beside it. If the nodes would refuse them, nothing is left behind."""
+    folder = cluster_file.parent
+    with ExitStack() as undoing:
+        for missing in [it for it in (*reversed(folder.parents), folder) if not it.exists()]:
+            missing.mkdir()
+            undoing.callback(missing.rmdir)
+        for source in inputs:
+            if not (copy := folder / source.name).exists():
+                undoing.callback(copy.unlink, missing_ok=True)
+                shutil.copyfile(source, copy)
+            elif not filecmp.cmp(source, copy, shallow=False):
+                raise InputError(f"{copy} exists, and differs from {source}. Rename one of them.")
+        undoing.callback(cluster_file.unlink, missing_ok=True)
+        cluster_file.write_text(text, "utf-8")
+        _check(read_cluster(cluster_file))
+        undoing.pop_all()
+
+
+def _check(cluster: Cluster) -> None:
+    """As the edge nodes and the agents do when they start, without compiling any kernel."""
+    from beamloop.control.readable import storable_cell
+    from beamloop.edge.settings.file_check import try_reading
+    from beamloop.edge.settings.setups import require_storable
+    from beamloop.science.cell import read_cell
+    from beamloop.science.geometry import geometry_for
+    from beamloop.science.reducer import require_fit_for_live_frames
+
+    if cluster.indexing.cell:
+        storable_cell(read_cell(cluster.path(cluster.indexing.cell)).text())
+    if cluster.path(cluster.detector.geometry).exists():
+        try:
+            try_reading(cluster)
+            require_fit_for_live_frames(geometry := geometry_for(cluster), cluster.detector)
+            require_storable(geometry)
+        except InputError as error:
+            options = "--distance-mm, --photon-ev, --calibration and --mask"
+            raise InputError(f"{error} `beamloop init` takes {options}. It has written nothing.") from None

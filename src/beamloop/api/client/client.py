@@ -24,6 +24,7 @@ from beamloop.api.client.shots_client import ShotCalls
 from beamloop.api.client.transport import Transport, decoded
 from beamloop.api.client.trial_client import attend, end_trial, later_state
 from beamloop.api.commissioning import plan as planning
+from beamloop.api.conditions.documents import Acknowledgement, Situation
 from beamloop.api.documents import Instrument
 from beamloop.api.held import aged
 from beamloop.api.wording.completeness_wording import Worded
@@ -118,6 +119,16 @@ class Client(ShotCalls):
     def current(self) -> Result:
         """The current epoch's result. While no API answers, it is the last one known, growing stale."""
         return self._shown(self._current.newest())
+
+    def conditions(self) -> Situation:
+        """What is wrong now, whether data are at risk, and the past events. It comes also while results do not."""
+        return self.get("conditions", Situation)
+
+    def acknowledge(self, situation: Situation) -> None:
+        """Take the past events that `situation` shows, and all earlier ones, off everybody's list."""
+        if situation.past:
+            body = msgspec.json.encode(Acknowledgement(situation.past[0].until_unix_s))
+            decoded(self._transport.request("/api/v1/conditions/acknowledge", body), Situation)
 
     def glimpse(self) -> Glimpse:
         """Figures of the newest second's frames, which come also while results are stale. Base no decision on them.

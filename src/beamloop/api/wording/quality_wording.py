@@ -28,6 +28,7 @@ class WordedMerge(MergeReport, frozen=True, kw_only=True):
     shells: list[MergedShell]
     headline: str
     notes: list[str]
+    answer: str = ""  # To "Are the data good?", once there are figures.
 
 
 def is_old(state: str, age_s: float | None) -> bool:
@@ -54,7 +55,17 @@ def worded_merge(it: MergeReport) -> WordedMerge:
         shells=figures.shells,
         headline=merged_text(figures),
         notes=list(merge_notes(it, figures)),
+        answer=_answer(figures),
     )
+
+
+def _answer(figures: Quality) -> str:
+    if figures.resolution_a is None:
+        return "Not yet: no signal can be seen."
+    if figures.ambiguity == "unresolved" or (figures.symmetry_advice and not figures.symmetry_assumed):
+        return f"There is signal to {figures.resolution_a:.2f} Å, but the symmetry is in doubt."
+    gaps = "" if figures.meets_aim else " The aim is not met yet."
+    return f"Yes, to {'at least ' * figures.signal_at_edge}{figures.resolution_a:.2f} Å.{gaps}"
 
 
 def merged_text(figures: Quality) -> str:

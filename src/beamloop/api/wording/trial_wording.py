@@ -77,7 +77,7 @@ def with_report(trial: Trial, *, since_left: bool = False) -> Trial:
     lines = [
         f"{words.title} {words.detail}",
         *_findings(trial),
-        "The figures rest on the sample that is indexed at the hutch." * (verdict.indexer == "hutch"),
+        "The figures rest on the sample that is indexed at the beamline." * (verdict.indexer == "hutch"),
         verdict.detail,
         last,
     ]

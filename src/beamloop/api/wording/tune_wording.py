@@ -58,13 +58,16 @@ def tune_report(trial: Trial, tuning: Tuning, since_left: bool) -> tuple[str, ..
                 else f"The yield falls to 60% about {curve.width:g} away."
             )
         )
-    lines.append("It goes by the solvent ring as well as the crystals." * tuning.uses_ring)
+    lines.append(
+        "To find the jet, the tune uses the scattering of the liquid as well as the crystals."
+        * tuning.uses_ring
+    )
     spent = f"{trial.moves} move{'s' * (trial.moves != 1)} in {trial.seconds:.0f} s"
     if trial.state == "running":
         waits = " It has gone back to the last good setting, and will search again." * (
             tuning.phase == "waiting"
         )
-        rests = f" It rests. {tuning.resting}" * bool(tuning.resting)
+        rests = f" It is not moving for now. {tuning.resting}" * bool(tuning.resting)
         lines.append(f"{trial.reason} It has made {spent}.{waits}{rests}".lstrip())
     elif trial.kept == "unknown":
         lines.append(

@@ -12,7 +12,7 @@ from beamloop.verdicts.whole_epochs import METRIC_NAMES as METRIC_NAMES
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
-INDEXED_AT = {"hutch": "indexed at the hutch", "centre": "indexed at the compute centre"}
+INDEXED_AT = {"hutch": "indexed at the beamline", "centre": "indexed at the compute centre"}
 FIGURES_AND_VERDICTS = (
     "Figures are means over a whole epoch. A verdict compares only the seconds on either side of the move."
 )
@@ -59,9 +59,12 @@ def headline(result: Result) -> Headline:
         tone = "mixed"
     elif verdict.yield_ == "same" and verdict.resolution != "undecided":
         tone = verdict.resolution
+    elif tone == "undecided" and verdict.resolution in ("better", "worse"):
+        tone = "mixed"  # Half of the answer is there, and grey would hide it.
     words = verdict.headline or tone.capitalize()
     if result.state == "final":  # Waiting will not decide it.
         words = words.replace("Too early to tell", "Undecided").replace("still open", "undecided")
+    words = words.replace("still open", "not decided yet")
     title, _, detail = words.replace(";", ":").partition(": ")
     return Headline(tone, title, detail, so_far=so_far_text(result))
 
@@ -85,7 +88,7 @@ def indexed_rate_text(result: Result) -> str:
     if (rate := result.indexed_per_s) is None:
         return ""
     now, mean = (f"{it:,.{int(it < 10)}f}" for it in (rate.now, rate.mean))
-    return f"{now} indexed a second in the last {rate.over_s:.2g} s, and {mean} over the stay"
+    return f"{now} indexed a second in the last {rate.over_s:.2g} s, and {mean} at this setting so far"
 
 
 def mixes_versions(result: Result, against: Result) -> bool:

@@ -1,8 +1,11 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { INDEXED_AT, SYMBOLS, angstrom, byId, changeText, clockTime, count, duration, element, factorText, figures, knobValue, newsText, percent, positionText, setText } from "./page.js";
+import { worstLevel } from "./conditions.js";
+import { INDEXED_AT, SYMBOLS, angstrom, byId, changeText, clockTime, count, duration, element, factorText, figures, knobValue, newsText, percent, positionText, setText, withButtons } from "./page.js";
+import { now } from "./server.js";
 
 const STALE_AFTER_S = 1;
+const LIVE_AGAIN_AFTER_S = 3; // So that the banner holds still while results are about a second old.
 export const STRIP_CELLS = 30;
 const NEWS_SHOWN = 2;
 const NO_VERDICT = { change: {} };
@@ -15,25 +18,28 @@ export const METRICS = [
   { key: "index_rate", name: "Indexing rate", of: (...which) => figures(...which).index_rate, text: percent, span: 6 },
 ];
 
+let staleAt = -Infinity;
+
 // `heldS` is how long the result has been on its way and on the page.
 export function showFreshness(held, heldS, { connected, trouble }) {
   const { edge, remote, kind, state } = held?.result ?? {};
   const ageS = edge?.age_s + heldS;
-  const stale = !held || edge.stale || ageS > STALE_AFTER_S;
+  if (held && (edge.stale || ageS > STALE_AFTER_S)) staleAt = now();
+  const stale = !held || now() < staleAt + LIVE_AGAIN_AFTER_S;
   const silent = !stale && kind === "steady" && state === "open" && remote.stale;
   const frozen = silent && figures(held.result).stale;
   let words = held ? `● LIVE · ${ageS.toFixed(1)} s old` : `NO RESULTS: ${trouble}`;
   if (silent) words += ` · ⚠ CENTRE SILENT for ${duration(remote.age_s + heldS)}`;
   if (frozen) words = `⚠ YIELD STALE: nothing indexed for ${duration(remote.age_s + heldS)}`;
   if (held && stale) {
-    const why = edge.coverage.included ? `newest data is ${duration(ageS)} old` : "no frames have arrived";
+    const why = !edge.coverage.included ? "no frames have arrived" : ageS > 2 * STALE_AFTER_S ? `the newest results are ${duration(ageS)} old` : "results are coming late";
     words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${why}`;
   }
   document.body.classList.toggle("stale", stale);
   document.body.classList.toggle("unheard", stale && Boolean(held) && !connected);
   document.body.classList.toggle("frozen", Boolean(frozen));
   setText("freshness", words);
-  document.title = `${stale ? "STALE" : frozen ? "YIELD STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
+  document.title = `${{ critical: "ACT NOW · ", warning: "⚠ " }[worstLevel()] ?? ""}${stale ? "STALE" : frozen ? "YIELD STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
 }
 
 // Only a trial can judge its own stays, so its headline takes the place of their verdicts.
@@ -42,7 +48,7 @@ export function showAnswer({ result, headline }, before, news) {
   const against = headline.of_trial ? undefined : before;
   const steady = result.kind === "steady";
   const since = result.began_unix_s === null ? "" : ` since ${clockTime(result.began_unix_s)}`;
-  byId("answer").className = `live span-9 ${headline.tone}${headline.of_trial ? " of-trial" : ""}`;
+  byId("answer").className = `span-9 ${headline.tone}${headline.of_trial ? " of-trial" : ""}`;
   setText("where", `epoch ${result.epoch}${since} · ${whereText(result)}`);
   setText("symbol", SYMBOLS[headline.tone]);
   setText("title", headline.title);
@@ -51,10 +57,10 @@ export function showAnswer({ result, headline }, before, news) {
   const judged = steady && !headline.of_trial && verdict.against !== null && verdict.frames > 0;
   setText("sure", judged ? sureText(result) : "");
   byId("now").replaceChildren(...nowParts(result.indexed_per_s));
-  setText("known", headline.of_trial ? "" : verdict.detail);
+  setText("known", headline.of_trial ? "" : withButtons(verdict.detail));
   setText("change", steady && against ? changeText(against, result) : whereText(result));
   const basis = [
-    judged && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
+    judged && `Compared with epoch ${verdict.against}, on ${count(verdict.frames)} frames, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
     steady && verdict.indexing_versions.some(Boolean) && `Indexing version ${verdict.indexing_versions[0]} here, and ${verdict.indexing_versions[1]} there`,
     steady && result.indexer === "hutch" && result.hutch && `Figures from a sample of ${count(result.hutch.hits_sampled)} hits ${INDEXED_AT.hutch}`,
     cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
@@ -62,7 +68,6 @@ export function showAnswer({ result, headline }, before, news) {
   setText("basis", basis.filter(Boolean).join(" · "));
   byId("metrics").replaceChildren(...metricTiles(headline.of_trial ? { ...result, verdict: NO_VERDICT } : result, against));
   byId("news").replaceChildren(...news.slice(-NEWS_SHOWN).map((step) => element("li", {}, `⚡ ${newsText(step)}`)));
-  byId("warnings").replaceChildren(...result.warnings.map(warningItem));
   const { edge, remote } = result;
   for (const [id, { included, captured }] of [["counted", edge.coverage], ["refined", remote.coverage]]) {
     setText(id, `${count(included)} of ${count(captured)}`);
@@ -70,11 +75,7 @@ export function showAnswer({ result, headline }, before, news) {
   const states = { one: "on one node", pending: "pending", lost: "lost" };
   const pixels = Object.entries(states).filter(([state]) => edge.pixels[state]).map(([state, words]) => ` · pixels of ${count(edge.pixels[state])} ${words}`);
   setText("counted-note", `${count(edge.hits)} hits${pixels.join("")} · ${count(edge.missing)} frames missing`);
-  setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
-}
-
-function warningItem(warning) {
-  return warning.startsWith("earlier:") ? element("li", { className: "quiet" }, warning) : element("li", {}, `⚠ ${warning}`);
+  setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} under way · ${count(remote.hits_shed)} put off until later`);
 }
 
 // Two digits hold still, and can be read from afar.
@@ -84,14 +85,14 @@ function roughly(number) {
 
 function sureText({ verdict, indexing }) {
   const [lead, name] = indexing.has_cell ? ["yield", "yield"] : ["hit_rate", "hit rate"];
-  const sure = verdict[lead] === "undecided" ? `Not sure of ${name}` : `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
+  const sure = verdict[lead] === "undecided" ? `No verdict on the ${name} yet` : `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
   return `${sure} · ${roughly(verdict.frames)} frames`;
 }
 
 function nowParts(rate) {
   if (!rate) return [];
   const seconds = +rate.over_s.toPrecision(1);
-  return [element("b", {}, roughly(rate.now)), " indexed/s ", element("small", {}, `last ${seconds} s`), ` · ${roughly(rate.mean)} `, element("small", {}, "this stay")];
+  return [element("b", {}, roughly(rate.now)), " indexed/s ", element("small", {}, `last ${seconds} s`), ` · ${roughly(rate.mean)} `, element("small", {}, "at this setting")];
 }
 
 function whereText(result) {
@@ -118,9 +119,9 @@ export function metricTiles(result, against) {
       element("div", { className: "top" }, name, element("b", { className: "toned" }, steady && against ? `${SYMBOLS[call]} ${call}` : "")),
       element("div", { className: "value" }, interval ? text(interval.value) : "–"),
       element("p", { className: "quiet" }, interval ? `${text(interval.low)} to ${text(interval.high)}` : ""),
-      element("p", {}, withheld ? `epoch ${isOld(result, 0) ? result.epoch : against.epoch} is being indexed again` : before ? `epoch mean; was ${text(before.value)}` : ""),
+      element("p", {}, withheld ? `epoch ${isOld(result, 0) ? result.epoch : against.epoch} is being indexed again` : before ? `on average; was ${text(before.value)}` : ""),
       ratioBar(change, span),
-      element("p", { className: "quiet" }, change ? `${factorText(change)} at the move` : ""),
+      element("p", { className: "quiet" }, change ? `${factorText(change)} just around the move` : ""),
     );
   });
 }
@@ -152,10 +153,10 @@ export function showStrips(stretches, newest) {
   }
 }
 
-export function showSummary(summary, current) {
+export function showSummary(summary, current, hasTarget) {
   if (summary?.epoch !== current.epoch) return byId("insight").replaceChildren();
   const { no_beam_s, no_jet_s, multi_lattice_share, indexed_so_far, target_indexed, beam_time_needed_s: needed } = summary;
-  const toGo = needed?.high ? `: ${[...new Set([needed.low, needed.high].map(duration))].join(" to ")} more for ${count(target_indexed)}` : "";
+  const toGo = hasTarget && needed?.high ? `: ${[...new Set([needed.low, needed.high].map(duration))].join(" to ")} more for ${count(target_indexed)}` : "";
   const lines = [
     `${count(indexed_so_far)} indexed in this data set${toGo}`,
     multi_lattice_share !== null && `${percent(multi_lattice_share)} with several lattices`,

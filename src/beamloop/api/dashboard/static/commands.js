@@ -222,9 +222,18 @@ function decide(command, line, { withdrawn = false } = {}) {
   return decided;
 }
 
+// The agent's words are for programs that name an epoch. Here the page names it, so a person only has to look again.
+function reasonOf({ code, reason, detail }) {
+  if (code !== "wrong_epoch") return reason ?? detail;
+  const news = reason.replace(/^Epoch .*?\.( |$)/, "").replace(/(Look at its setting|Wait for the next steady epoch), then send.*/, "");
+  return `The setting has changed meanwhile. ${news}Check it, then press the button again.`;
+}
+
 async function tell(command, reply, line) {
-  if (reply.status !== "accepted") {
-    line("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reply.reason ?? reply.detail}`);
+  if (reply.code === "nothing_moves") line("same", "Nothing was moving, so nothing was stopped.");
+  else if (reply.code === "withdrawn") line("same", "This page called the command off before it was carried out, so nothing was moved.");
+  else if (reply.status !== "accepted") {
+    line("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reasonOf(reply)}`);
   } else if (command.set || command.stop) line(...(await follow({ ...command, epoch: reply.epoch ?? command.epoch }, line)));
   else line("better", `✓ Accepted.${command.reindex ? " The table of epochs shows which are indexed again, and how far that has come." : ""}`);
   forget(command);

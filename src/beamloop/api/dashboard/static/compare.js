@@ -1,7 +1,7 @@
 // A verdict between any two epochs.
 
 import { metricTiles } from "./answer.js";
-import { SYMBOLS, byId, changeText, onChoice, setText } from "./page.js";
+import { SYMBOLS, byId, changeText, onChoice, setText, withButtons } from "./page.js";
 import { followChoice, get } from "./server.js";
 
 export function setUpComparison(cards) {
@@ -17,11 +17,11 @@ export function setUpComparison(cards) {
     const against = cards.get(+from.value).result;
     const { tone, title, detail } = card.headline;
     const words = `${SYMBOLS[tone]} ${title}${detail && `: ${detail}`} (${changeText(against, card.result)})`;
-    setText("compared", `${words} ${card.result.verdict.detail}`.trim(), `toned ${tone}`);
+    setText("compared", `${words} ${withButtons(card.result.verdict.detail)}`.trim(), `toned ${tone}`);
     byId("compared-note").hidden = false;
     byId("compared-metrics").replaceChildren(...metricTiles(card.result, against));
   }
-  const refresh = followChoice(() => `${to.value}/against/${from.value}`, () => clear("Waiting for the ledger…"), load, show);
+  const refresh = followChoice(() => `${to.value}/against/${from.value}`, () => clear("Working it out…"), load, show);
   for (const select of [from, to]) onChoice(select, refresh);
   return refresh;
 }

@@ -1,11 +1,12 @@
 // Every steady epoch so far: the table, the lists to choose from, and the best of them.
 
 import { METRICS } from "./answer.js";
-import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest } from "./page.js";
+import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest, withButtons } from "./page.js";
 import { propose } from "./steering.js";
 import { userMetricCells, userMetricTitles } from "./user-metrics.js";
 
 const LISTS = ["compare-from", "compare-to", "detector-epoch", "tags-epoch"];
+const STATES = { open: "running", closed: "still counting", final: "complete" };
 const ROW_KEYS = { ArrowUp: -1, ArrowDown: 1, PageUp: -10, PageDown: 10, Home: -Infinity, End: Infinity };
 
 let tabStop = null;
@@ -15,7 +16,7 @@ const head = element("thead", {});
 byId("epochs").append(head, body);
 
 export function showEpochs(cards, knobs, best) {
-  const titles = ["Epoch", "Began", "Stay", ...knobs, ...METRICS.map(({ name }) => name), ...userMetricTitles(), "Verdict", "Frames", "Indexed", "State", ""];
+  const titles = ["Epoch", "Began", "Lasted", ...knobs, ...METRICS.map(({ name }) => name), ...userMetricTitles(), "Verdict", "Frames", "Indexed", "State", ""];
   head.replaceChildren(element("tr", {}, ...titles.map((title) => element("th", {}, title))));
   for (const card of cards) {
     const { epoch, version } = card.result;
@@ -82,7 +83,7 @@ function newRow(result) {
 }
 
 function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
-  const notes = [headline.detail, !headline.of_trial && result.verdict.detail, ...news.map(newsText)].filter(Boolean);
+  const notes = [headline.detail, !headline.of_trial && withButtons(result.verdict.detail), ...news.map(newsText)].filter(Boolean);
   const cell = (...content) => element("td", {}, ...content);
   return [
     cell(`${isBest ? "★ best " : ""}${result.epoch}`),
@@ -97,7 +98,7 @@ function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
     element("td", { className: `toned ${headline.tone}`, title: notes.join("\n") }, `${SYMBOLS[headline.tone]} ${headline.title}${news.length ? " ⚡" : ""}`),
     cell(count(result.edge.coverage.included)),
     cell(count(result.remote.indexed)),
-    element("td", { title: result.warnings.join("\n") }, `${result.warnings.length ? "⚠ " : ""}${result.state}${indexingText(result)}`),
+    element("td", { title: result.warnings.join("\n") }, `${result.warnings.length ? "⚠ " : ""}${STATES[result.state]}${indexingText(result)}`),
   ];
 }
 

@@ -20,5 +20,5 @@ export function showGlimpse() {
   byId("glimpse").hidden = !(isStale() && latest?.frames && latest.age_s + now() - latest.askedAt < SHOWN_FOR_S);
   if (byId("glimpse").hidden) return;
   const figures = `hit rate ${about(latest.hit_rate)}, yield ${about(latest.yield)}`;
-  setText("glimpse", `Glimpse, not a result: ${figures}, in the newest ${count(latest.frames)} frames, whatever their setting.`);
+  setText("glimpse", `Rough figures from the newest ${count(latest.frames)} frames, whatever their setting: ${figures}.`);
 }

@@ -5,11 +5,13 @@ import { STRIP_CELLS, showAnswer, showFreshness, showStrips, showSummary } from 
 import { drawKnobs } from "./charts.js";
 import { say } from "./commands.js";
 import { setUpComparison } from "./compare.js";
+import { refreshConditions, showConditions } from "./conditions.js";
 import { setUpDiffraction } from "./diffraction.js";
 import { setUpEnough } from "./enough.js";
 import { leaveOutBefore, showBest, showEpochs } from "./epochs.js";
 import { refreshGlimpse, showGlimpse } from "./glimpse.js";
 import { setUpLiveView } from "./live.js";
+import { startMap } from "./map.js";
 import { showNodes } from "./nodes.js";
 import { byId, inView } from "./page.js";
 import { every, get, now } from "./server.js";
@@ -21,7 +23,7 @@ import { refreshUserMetrics, showUserMetrics } from "./user-metrics.js";
 
 const REDRAW_MS = 200;
 const BEHIND_AFTER_S = 3;
-const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 100000;
+const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") >>> 0;
 // A program that steers can open tens of thousands of epochs, which take a browser many seconds. 0 is all.
 const SHOWN_EPOCHS = +(new URLSearchParams(location.search).get("epochs") ?? 1500) >>> 0;
 const ANOTHER_EXPERIMENT = "Another experiment has begun at this address. The page now shows that one.";
@@ -42,6 +44,7 @@ const refreshedAt = new Map(); // By the selector of a part that has a source of
 function redraw() {
   showFreshness(held, held && now() - held.sentAt, connection());
   showGlimpse();
+  showConditions();
   for (const [selector, at] of refreshedAt) {
     for (const part of document.querySelectorAll(selector)) part.classList.toggle("behind", now() - at > BEHIND_AFTER_S);
   }
@@ -54,7 +57,7 @@ function redraw() {
   showUserMetrics(result);
   showAdvice(result);
   showBest(cards.get(summary?.best_epoch)?.result ?? starred, held);
-  showSummary(summary, result);
+  showSummary(summary, result, TARGET_INDEXED > 0);
   showStrips(stretches, result.epoch);
   byId("detector").classList.toggle("earlier", result.kind !== "steady" && !byId("detector-epoch").value);
   if (result.kind === "steady" && steadyEpoch !== result.epoch) {
@@ -125,7 +128,7 @@ const newestEpoch = () => (cards.size || steadyEpoch !== undefined ? Math.max(st
 
 async function refreshSummary() {
   if (newestEpoch() === undefined) return;
-  const found = await get(`epochs/${newestEpoch()}/summary?target_indexed=${TARGET_INDEXED}`);
+  const found = await get(`epochs/${newestEpoch()}/summary?target_indexed=${TARGET_INDEXED || 1}`);
   const isOld = found.best_epoch !== null && found.best_epoch < cards.keys().next().value;
   [starred, summary] = [isOld ? await get(`epochs/${found.best_epoch}`) : undefined, found];
   drawn = null;
@@ -160,9 +163,11 @@ every(1, dated("#epochs, #knob-charts, #timeline", refreshEpochs));
 every(1, dated("#best, #use-best, #insight", refreshSummary));
 every(1, dated("#user-metrics", refreshUserMetrics));
 every(1, dated(".strip", refreshStrips));
+every(1, refreshConditions);
 every(2, refreshNodes);
 every(0.5, refreshGlimpse);
 every(1, async () => held && instrument && inView(byId("timeline")) && refreshTimeline());
+startMap(byId("shot-map"));
 whileInView("live-view", setUpLiveView());
 whileInView("comparison", setUpComparison(cards));
 whileInView("enough", setUpEnough(() => [...cards.keys()].at(-1), cards));

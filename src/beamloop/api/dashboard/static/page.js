@@ -82,7 +82,10 @@ export function changeText(before, after) {
   return changes.join(" · ") || `the same knobs as in epoch ${before.epoch}`;
 }
 
-export const INDEXED_AT = { hutch: "indexed at the hutch", centre: "indexed at the compute centre" };
+// The terminal's way to a trial is a command, and the page's is a button.
+export const withButtons = (words) => words.replace("`beamloop try`", "The button “Test it”");
+
+export const INDEXED_AT = { hutch: "indexed at the beamline", centre: "indexed at the compute centre" };
 
 // The indexing rate, yield and resolution by one indexer. Figures that stand side by side must share it.
 export const figures = (result, indexer = result.indexer) => (indexer === "hutch" ? (result.hutch ?? {}) : result.remote);

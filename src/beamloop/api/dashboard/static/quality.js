@@ -9,9 +9,9 @@ export function clearMerge(why) {
   for (const id of ["quality-cc", "quality-growth"]) showEmpty(byId(id), "");
 }
 
-export function showMerge({ headline, notes, figures }) {
+export function showMerge({ headline, notes, figures, answer = "" }) {
   if (!figures) return clearMerge(headline);
-  setText("quality-answer", headline, "");
+  setText("quality-answer", `${answer} ${headline}`.trim(), "");
   byId("quality-notes").replaceChildren(...notes.map((note) => element("div", {}, note)));
   showShells(figures);
   const line = (x, y) => [{ x, y, mode: "lines+markers", name: "", line: { color: BLUE } }];

@@ -18,6 +18,7 @@ let runningTrial = "";
 let stops = 0;
 let stopsAtPress = 0;
 let seenEpoch = null; // The newest that the person knew of when they filled in the form. Null while it is empty.
+let wasRejected = false; // The last move was. The person has looked since, so the next edit begins anew.
 let askedAgainst = null; // The epoch that this page's own request for a manual knob ended, until that is confirmed.
 let request = { words: "", readAt: 0 };
 
@@ -77,6 +78,8 @@ export function setUpSteering(instrument) {
     const input = element("input", { type: "text", name: knob, placeholder: limits.join(" to "), autocomplete: "off", spellcheck: false });
     input.addEventListener("input", () => {
       input.ariaInvalid = null;
+      if (wasRejected) seenEpoch = Math.max(seenEpoch, shown.epoch);
+      wasRejected = false;
       seenEpoch = filled().length ? (seenEpoch ?? shown?.epoch ?? null) : null;
     });
     byId("knobs").append(element("label", {}, element("span", {}, knob), readback, input));
@@ -128,6 +131,7 @@ async function move() {
   byId("move").disabled = true;
   const fields = await formFields("Enter a new value for at least one knob.");
   const reply = fields && (await submit({ ...fields, across_series: true }));
+  wasRejected = reply?.status === "rejected";
   if (reply?.status === "accepted") {
     const ended = reply.epoch ?? fields.epoch;
     for (const [input, sent] of typed) if (input.value === sent) input.value = "";

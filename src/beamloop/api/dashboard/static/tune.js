@@ -15,7 +15,7 @@ let drawn = "";
 
 export function addTuneFields(knob, limits) {
   const inputs = ["Lowest", "Highest"].map((end, place) =>
-    element("input", { type: "text", placeholder: limits[place], ariaLabel: `${end} ${knob}`, autocomplete: "off", spellcheck: false }),
+    element("input", { type: "text", placeholder: end.toLowerCase(), title: `Its limit is ${limits[place]}`, ariaLabel: `${end} ${knob}`, autocomplete: "off", spellcheck: false }),
   );
   byId("tune-ranges").append(element("p", {}, element("span", {}, knob), inputs[0], "to", inputs[1]));
   byId("tuning").hidden = false;

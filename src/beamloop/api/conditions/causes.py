@@ -1,0 +1,137 @@
+"""Works out which conditions have a cause at this moment, from the nodes' health and the newest results. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec import UNSET
+
+from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER, code_of
+from beamloop.api.documents import NodeReport
+from beamloop.model.results import EARLIER, Result, Window
+
+NOW_WINDOWS = 2  # Say whether there is beam and a jet.
+SETTLED_WINDOWS = slice(-5, -2)  # Their frames have had time to be saved.
+LEAST_DROPPED = 0.01  # Of each of those windows' frames.
+NO_HITS_WINDOWS, NO_HITS_FRAMES = 30, 1000
+RESTART_SHOWN_S = 15.0
+MOST_DETAILS = 6
+
+_CODE_BY_ROLE = {"store": "control_down", "agent": "instrument", "gateway": "detector"}  # For other alarms.
+
+Cause = tuple[str, str]  # A condition's code, and a sentence for its details, which may be empty.
+
+
+class Look(NamedTuple):
+    nodes: Sequence[NodeReport]
+    result: Result | None
+    windows: Sequence[Window] = ()  # The newest, oldest first. There are none while no frame is captured.
+    saved_share: float = 1.0  # Of the frame rate: what the edge nodes have saved in the last seconds.
+    has_jet: bool = True  # A chip has empty parts, which are no fault.
+
+    @property
+    def is_fresh(self) -> bool:
+        return self.result is not None and not self.result.edge.stale
+
+    @property
+    def is_saving(self) -> bool:
+        return self.is_fresh or self.saved_share > 0
+
+
+def causes_in(look: Look) -> dict[str, tuple[str, ...]]:
+    """The details of each condition whose cause is there, by its code."""
+    nodes = [node for node in look.nodes if node.state != "left"]
+    found = defaultdict[str, list[str]](list)
+    for code, detail in (*_of_nodes(nodes), *_of_frames(look), *_of_result(look.result)):
+        found[code] += [detail] * bool(detail)
+    edges = [node for node in nodes if node.role == "edge" and node.state != "retired"]
+    unready = [node.state for node in edges if node.state in ("silent", "starting")]
+    # Fresh results show that edge nodes which are silent here are only out of this process's reach.
+    if edges and len(edges) - len(unready) < 2 and (not look.is_fresh or "starting" in unready):
+        found["not_saving"][:0] = [*found.get("edge_down", ()), *found.get("disk_fault", ())]
+    return {
+        code: _shortened(list(dict.fromkeys(details)))
+        for code, details in found.items()
+        if found.keys().isdisjoint(KINDS[code].explained_by)
+    }
+
+
+def _of_nodes(nodes: Sequence[NodeReport]) -> Iterator[Cause]:
+    answering = {node.role for node in nodes if node.state != "silent"}
+    silent = defaultdict[str, list[str]](list)
+    for node in (node for node in nodes if node.state == "silent"):
+        silent[_code_of_silence(node.role, node.role in answering)].append(node.name)
+    yield from ((code, f"{NO_ANSWER} {_listed(names)}.") for code, names in silent.items())
+    if stuck := [node.name for node in nodes if node.state == "stuck"]:
+        yield "workers_down", f"Hits are stuck on {_listed(stuck)}."
+    for node in nodes:
+        if node.state == "starting" and not node.alarms and node.role != "api":
+            yield "catching_up", f"{node.name} is starting."
+        deaths = [restart.ago_s for restart in node.restarts if restart.died]
+        if deaths and deaths[0] < RESTART_SHOWN_S:
+            yield (
+                "node_restarted",
+                f"{node.name} died{f' {len(deaths)} times in an hour' * (len(deaths) > 1)}.",
+            )
+    for node in nodes:
+        for alarm in node.alarms:
+            yield code_of(alarm) or _CODE_BY_ROLE.get(node.role, "other"), f"{node.name}: {alarm}"
+
+
+def _code_of_silence(role: str, has_standby: bool) -> str:
+    alone = {"gateway": "gateway_down", "store": "control_down", "agent": "control_down"}
+    alone |= {"archive": "archive_unreachable", "broker": "indexing_stopped", "worker": "indexing_stopped"}
+    always = {"edge": "edge_down", "worker": "workers_down"}
+    return (always if has_standby else always | alone).get(role, "node_down")
+
+
+def _of_frames(look: Look) -> Iterator[Cause]:
+    if not look.is_fresh:
+        yield "results_late" if look.is_saving else "no_frames", ""
+    settled = look.windows[SETTLED_WINDOWS]
+    absent = [1 - it.edge.included / it.edge.captured for it in settled if it.edge.captured]
+    # A ledger that is behind lacks frames too, although they are saved.
+    if len(absent) > 1 and min(absent) >= LEAST_DROPPED and (look.is_fresh or look.saved_share < 0.9):
+        code = "frames_dropped" if look.is_saving else "not_saving"
+        yield code, f"{sum(absent) / len(absent):.0%} of the last seconds' frames have not arrived."
+    if look.result and look.is_fresh and look.result.kind == "steady":
+        causes = _of_beam_and_jet(look.windows, look.result)
+        yield from (cause for cause in causes if look.has_jet or cause[0] == "no_beam")
+
+
+def _of_beam_and_jet(windows: Sequence[Window], result: Result) -> Iterator[Cause]:
+    frames = sum(it.edge.included for it in windows[-NOW_WINDOWS:])
+    no_jet = sum(it.no_jet for it in windows[-NOW_WINDOWS:])
+    with_beam = frames - sum(it.lost_frames for it in windows[-NOW_WINDOWS:]) + no_jet
+    is_unknown = any(warning.startswith("jet unknown:") for warning in result.warnings)
+    # A pulse pattern may leave most frames without beam, and droplets many without a jet.
+    if frames and not with_beam:
+        yield "no_beam", ""
+    elif no_jet > 0.9 * with_beam and not is_unknown:
+        yield "jet_off", ""
+    lately = windows[-NO_HITS_WINDOWS:]
+    frames = sum(it.edge.included for it in lately)
+    if len(lately) == NO_HITS_WINDOWS and frames >= NO_HITS_FRAMES and not any(it.hits for it in lately):
+        yield "no_hits", ""
+
+
+def _of_result(result: Result | None) -> Iterator[Cause]:
+    if result is None:
+        return
+    near = result.edge.near_misses
+    rejects_most = near is not UNSET and near.default_hits > result.edge.hits
+    for warning in result.warnings:
+        if not warning.startswith(f"{EARLIER}:"):
+            code = code_of(warning) or "remark"
+            yield "threshold" if code == "near_misses" and rejects_most else code, warning
+
+
+def _listed(names: Sequence[str]) -> str:
+    return ", ".join(names[:MOST_DETAILS]) + f" and {len(names) - MOST_DETAILS:,} more" * (
+        len(names) > MOST_DETAILS
+    )
+
+
+def _shortened(details: list[str]) -> tuple[str, ...]:
+    rest = len(details) - MOST_DETAILS
+    return (*details[:MOST_DETAILS], *[f"There are {rest:,} more like these."] * (rest > 0))

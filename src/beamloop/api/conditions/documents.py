@@ -1,0 +1,59 @@
+"""The conditions as viewers get them."""
+
+from typing import Literal
+
+import msgspec
+
+from beamloop.model.results import Snapshot
+
+Severity = Literal["info", "warning", "critical"]
+Level = Literal["ok", "warning", "critical"]
+
+
+class Condition(Snapshot, frozen=True):
+    """Something that is wrong now. Programs decide by `code` and `severity`, since the sentences may be reworded."""
+
+    code: str
+    severity: Severity
+    since_unix_s: float
+    title: str
+    data: str  # What it means for the data.
+    action: str  # What to do.
+    details: tuple[str, ...] = ()  # What the nodes and the results say.
+
+
+class Loss(Snapshot, frozen=True):
+    frames: int  # They were captured during an outage, and are not saved.
+    hits_without_pixels: int  # Of the epochs that the outage touched.
+
+
+class Event(Snapshot, frozen=True):
+    """A condition that has ended, or with the code `outage`, a time in which any condition put data at risk."""
+
+    code: str
+    since_unix_s: float
+    until_unix_s: float
+    title: str
+    details: tuple[str, ...] = ()
+    loss: Loss | None = None  # Of an outage, once results cover its time.
+
+
+class Answer(Snapshot, frozen=True):
+    level: Level
+    title: str
+    detail: str
+
+
+class Situation(Snapshot, frozen=True):
+    saving: Answer  # Are frames being saved twice?
+    action: Answer  # Does anybody need to act? Its level is that of the worst condition.
+    conditions: tuple[Condition, ...] = ()  # The most urgent comes first.
+    past: tuple[Event, ...] = ()  # The newest events that nobody has acknowledged, newest first.
+    aftermath: Answer | None = None  # What all outages that nobody has acknowledged have cost.
+    disk_time_left_s: float | None = None  # The least that any edge node has reckoned in the last minute.
+
+
+class Acknowledgement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Takes the events that had ended by this time off the list. They stay in the logbook."""
+
+    until_unix_s: float
