@@ -40,6 +40,15 @@ def weak_frames_follow_the_threshold(record):
             yield f"{len(prompt)} frames were sent and saved during epoch {result['epoch']}, with another threshold"
 
 
+def a_threshold_discards_no_crystal(record):
+    """A weak frame is a hit under the default threshold. So a higher one must keep it, while nothing is short."""
+    disks = record["disks"]
+    kept = disks["hits"].keys() | (disks["near misses"].keys() & disks["blank pixels"].keys())
+    for name in _versions(disks) if record["weak"] and record["calm"] else []:
+        for key in disks[f"blank under {name}"].keys() - kept:
+            yield f"the weak frame {key} was rejected by version {name}, and not kept as a near miss"
+
+
 def _versions(disks):
     return [fact.split()[1] for fact in list(disks) if fact.startswith("version ")]
 
@@ -92,6 +101,7 @@ def exports_need_every_edge_node(record):
 
 CHECKS = [
     weak_frames_follow_the_threshold,
+    a_threshold_discards_no_crystal,
     epochs_keep_their_geometry,
     transitions_are_exported,
     exports_need_every_edge_node,

@@ -98,9 +98,14 @@ def one_blank_in_a_thousand_is_kept(record):
         if (key, False) in acknowledged
     ]
     one_in = min(1000, record["rate_hz"])  # Below 1 kHz, one a second.
-    expected = sum(not hit and key in disks["rows"] for key, hit in acknowledged) / one_in
-    if abs(len(kept) - expected) > 4 * expected**0.5 + 1:
-        yield f"{len(kept)} blanks kept their pixels, where {expected:.0f} should"
+    plain = {key for key, hit in acknowledged if not hit and key in disks["rows"]} - disks[
+        "near misses"
+    ].keys()
+    if (
+        abs((sampled := len(plain.intersection(kept))) - (expected := len(plain) / one_in))
+        > 4 * expected**0.5 + 1
+    ):
+        yield f"{sampled} blanks kept their pixels, where {expected:.0f} should"
     for key in kept:
         pixels = disks["blank pixels"].get(key, ())
         if max(_count(pixels, "edge"), _count(pixels, "archive")) < 2:

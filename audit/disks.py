@@ -14,6 +14,7 @@ from beamloop.storage.batch import select_rows
 from beamloop.storage.offline import read_folder
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
+NEAR_MISS_BIT = 1 << 5
 REASONS = {2: "hung", 3: "crashed"}
 SENDERS = {monitor: sender for sender, monitor in MONITORS.items()}
 
@@ -44,6 +45,7 @@ def read_node(folder, patterns):
                 "hits": hit,
                 f"{'hit' if hit else 'blank'} under {version}": is_weak(*key),
                 "pixels": hit and whole_record and stored.whole,
+                "near misses": not hit and flags & NEAR_MISS_BIT,
                 "kept blanks": not hit and whole_record and pixel_bytes,
                 "blank pixels": not hit and whole_record and pixel_bytes and stored.whole,
             }

@@ -188,6 +188,11 @@ def _ignore_the_threshold(record):
     record.update(weak=True, calm=False)
 
 
+def _discard_a_crystal(record):
+    record["disks"] |= {"version 99": {(0, 0): None}, "blank under 99": {(0, 0): None}}
+    record.update(weak=True, calm=True)
+
+
 def _spoil_the_export(record, part):
     exported = record["geometries"][f"epoch_{_steady(record)['epoch']:04}"]
     exported[part] = {"file": "edited.geom", "lattices": {"edited.geom": sum(exported["lattices"].values())}}[
@@ -363,6 +368,7 @@ PLANTS = {
         indexed=10**9
     ),
     check_setups.weak_frames_follow_the_threshold: _ignore_the_threshold,
+    check_setups.a_threshold_discards_no_crystal: _discard_a_crystal,
     check_setups.transitions_are_exported: _drop_a_transition,
     check_strangers.leaps_become_transitions: _leap_unnoticed,
     check_epochs.loading_costs_no_frames: _load_in_a_transition,
