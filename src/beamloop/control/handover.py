@@ -160,7 +160,8 @@ def _fresher(own: Fitness, others: list[Fitness]) -> _Fitter | None:
     for other in others:
         if other.sight > own.sight and other.age_s < own.age_s + CLEARLY_FRESHER_S:
             return _Fitter(other.name, "follows more edge nodes")
-    fresher = [it for it in others if it.sight >= own.sight and it.age_s < own.age_s - CLEARLY_FRESHER_S]
+    # A standby has less to do, so it is always a little fresher. That does not help if the frames come late to both.
+    fresher = [it for it in others if it.sight >= own.sight and it.age_s < own.age_s / 2]
     if own.age_s <= LAGGING_S or not fresher:
         return None
     other = min(fresher, key=lambda it: it.stood_down)
