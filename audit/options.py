@@ -1,12 +1,14 @@
 """Command-line options that runs on one machine and on several share."""
 
+FIRST_PORT = 4100  # Tests take theirs from 7400 to 16999, with those of `beamloop experiment serve`.
+
 
 def add_site_options(parser):
     parser.add_argument("--rate-hz", type=float, default=1000)
     parser.add_argument("--edge-gib", type=float, default=0.3, help="small, so that pixels are trimmed")
     parser.add_argument("--lag-s", type=float, default=0.2, help="of the valve and of the manual knob")
     parser.add_argument("--poison", action="store_true", help="some hits hang or kill the indexer")
-    parser.add_argument("--port", type=int, default=14500, help="the first of 60 ports")
+    parser.add_argument("--port", type=int, default=FIRST_PORT, help="the first of 60 ports")
 
 
 def add_load_options(parser):

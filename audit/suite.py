@@ -11,6 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from audit.options import FIRST_PORT
+
 BOTH = ["etcd", "sqlite"]
 # The plans and their stores, the longest first.
 PLANS = {
@@ -77,7 +79,7 @@ def main():
     options = parser.parse_args()
     cores, places = sorted(os.sched_getaffinity(0)), queue.Queue()
     for place in range(max(len(cores) // options.cores_each, 1)):
-        places.put((cores[place * options.cores_each :][: options.cores_each], 14500 + 100 * place))
+        places.put((cores[place * options.cores_each :][: options.cores_each], FIRST_PORT + 100 * place))
     runs = enumerate(((plan, store) for plan, stores in PLANS.items() for store in stores), options.seed)
     chosen = [(*run, seed) for seed, run in runs if re.match(options.only, "-".join(run))]
     with ThreadPoolExecutor(places.qsize()) as pool:

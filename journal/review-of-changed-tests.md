@@ -43,3 +43,30 @@ Another model, which had written none of them, read the tests that were changed 
   changing readback explained that stamp, so this is a cost of counting stamps, and the changelog has it.
 - It proposed that the first run after a false start with the link down should lie below 200, and not merely above 1. That was tried and left out: in virtual time
   the run is 864,001, the leap for an unknown time, and no bound is promised. On real processes it was 265.
+
+## A third reading: the new saving path, verdict model, gateways and epoch store
+
+A model that wrote none of them read every changed or deleted line of the tests from f9dc6e66 to 65842466. Most follow a rename. Where the reason for a change was in doubt, it put the old
+line back and ran the test. No test hid a loss of acknowledged frames or a wrong count. Four allow less of the product than 0.6.0 did, each by a decision that is on record.
+
+| The product does less | What the test allowed, and allows | Why it stands |
+|---|---|---|
+| `edge/full_memory` | A surge that overflowed the lane, but not the sender's ring, lost nothing. Now it costs pixels. Eight tests went with the second reading of a buffer | The changelog has it. The test that is left still demands every row, fresh results and one reading of each block |
+| `edge/outbox` | Every new frame within 0.35 s after an outage. Now only those that open a period, and all others within 1.1 s | Oldest first is the design. The openings keep results fresh, and old frames had no limit before |
+| `verdicts/risk` | The shares of the 5% had to add up. Now they are measured, on counting noise alone | The sum is no longer true, so it cannot be put back. Only measurements on other jets can stand in for it |
+| `verdicts/upsets` | All twofold changes behind the first dips within 11 s | It is kept whole, as an expected failure |
+
+| As strict as before | How that is known |
+|---|---|
+| `ledger/failover` waits for the last outcome before it wipes the disks | With the old set-up three tests fail, only because outcomes of the next epoch are saved after the wipe. Nothing is absent |
+| `verdicts/ordinary_changes` has a burst twice as long | The shorter one no longer misleads the first looks, so the test's own premise failed |
+| `adapters/jungfrau_stream` has a buffer of 200 frames | Every older test also passes with 50. One new test needs more |
+| `science/merging` no longer gives `Merge` a crystal twice | `HeldFrames.keep_listed` now decides what is lacking, and one task works on a window. `refine/live_merging` and the audit's `merges_end_with_every_crystal_once` hold that |
+| `ledger/glimpses` takes eight seeds | An expected failure now needs all eight to pass before it counts as cured |
+| `api/dashboard` waits for "settled", not "Accepted" | A later line still checks that the replies were `rejected` and `accepted` |
+| `verdicts/knob_memory` wants no verdict for 8 s, not 10 | The knob declares 8 s, and the test now forbids `worse` throughout |
+| `storage/precedence` wants the archive to keep up | That reverses the old demand, on purpose. `edge/catching_up` still shows that catching up costs no frame |
+
+Tests of running nodes of release 0.5, of many checkpoint files and of the gateway's fetch went with their code. The rename had garbled some names of tests, which are mended.
+
+The audit had fallen behind the product in one check: it took near misses for sampled blanks, and so failed every plan with `--weak`. It now tells them apart, and checks that they are kept.
