@@ -509,7 +509,7 @@ def test_stray_frames_ahead_of_a_sound_counter_show_no_lag(every_s):
     bench.run(story)
 
 
-def test_a_stray_frame_does_not_confirm_for_a_counter_that_gains():
+def test_a_stray_frame_does_not_confirm_a_counter_that_gains():
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
 

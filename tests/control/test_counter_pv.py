@@ -34,7 +34,7 @@ def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
 
 def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
     stream = Lateness(0.1)
-    epoch_entries, count = SeriesRegister(stream, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
+    register, count = SeriesRegister(stream, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
     for tick in range(100):
         now, first = tick / 50, 5000 + 10 * tick
         stream.clock.note(ClockReading(1e9 + now, 0.001), now, now)
@@ -45,6 +45,6 @@ def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
             times_s=(10 + now - 0.018, 10 + now),
             series_date_s=1e9 - 10,
         )
-        epoch_entries.note(ReportSightings(0, [sighting], drained=True), now)
-        joined = count.join(first + 12, tuple(epoch_entries.read(now)), Span(now, now))
+        register.note(ReportSightings(0, [sighting], drained=True), now)
+        joined = count.join(first + 12, tuple(register.read(now)), Span(now, now))
     assert (joined[0].first_frame, joined[0].captured) == (0, 6002)

@@ -144,12 +144,12 @@ def test_a_series_that_ended_without_a_reset_of_the_pv_is_empty():
     assert readings(lambda t: (30, (Series("a", 0, 0, ended=True),)), 4)[-1][-1].captured == 0
 
 
-NO_CONTROL_LOG = pytest.mark.xfail(
+NOTHING_SHOWS_IT = pytest.mark.xfail(
     strict=True, reason="It looks like an empty series that did not reset the PV."
 )
 
 
-@pytest.mark.parametrize("saved", [True, pytest.param(False, marks=NO_CONTROL_LOG)])
+@pytest.mark.parametrize("saved", [True, pytest.param(False, marks=NOTHING_SHOWS_IT)])
 def test_short_series_of_one_length_are_counted_though_the_pv_never_changes(saved):
     count = ImageCount(lag_s=0.2, rate_hz=2000)
     for tick in range(60):

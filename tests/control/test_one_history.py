@@ -43,7 +43,7 @@ def start_afresh(bench, *names):
         bench.world.start(name)
 
 
-def test_an_agent_that_hears_late_of_its_lease_control_logs_nothing(monkeypatch):
+def test_an_agent_that_hears_late_of_its_lease_logs_nothing(monkeypatch):
     bench, acquire, stalled = Bench(), lease.acquire, []
 
     async def slowly(host, *arguments):

@@ -44,7 +44,7 @@ def roll_back(racks, old_edges, paused, restarted=(), seed=0):
 
 
 @pytest.mark.parametrize(("old", "paused"), [(0, 1), (1, 0)])
-def test_one_of_two_edge_nodes_cannot_confirm_for_the_store(old, paused):
+def test_one_of_two_edge_nodes_cannot_confirm_that_the_store_is_current(old, paused):
     roll_back("ab", [old], [paused])
 
 
@@ -60,5 +60,5 @@ def test_one_node_of_the_second_rack_shows_that_the_store_is_old(old, paused):
 
 
 @pytest.mark.parametrize(("racks", "old", "paused"), [("aab", [0, 1], [2]), ("baaa", [1, 2, 3], [0])])
-def test_one_rack_cannot_confirm_for_the_store_while_the_only_other_is_silent(racks, old, paused):
+def test_one_rack_cannot_confirm_that_the_store_is_current_while_the_only_other_is_silent(racks, old, paused):
     roll_back(racks, old, paused)

@@ -57,7 +57,7 @@ def test_racks_that_are_cut_apart_both_give_runs_and_never_the_same():
     tell(story)
 
 
-def test_nodes_that_may_be_from_a_backup_give_no_run_until_they_have_a_used_up_to():
+def test_nodes_that_may_be_from_a_backup_give_no_run_until_an_agent_has_said_which_are_used():
     async def story(_, a, b):
         with pytest.raises(Unreachable, match="no agent has said"):
             await runs_of(a, "p", used_up_to=None)
@@ -67,7 +67,7 @@ def test_nodes_that_may_be_from_a_backup_give_no_run_until_they_have_a_used_up_t
     tell(story)
 
 
-def test_the_used_up_to_lapses_once_an_older_agent_has_counted_a_run_of_its_own():
+def test_that_word_lapses_once_an_older_agent_has_counted_a_run_of_its_own():
     counted = [1]
 
     async def story(_, a, b):

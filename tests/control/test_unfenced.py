@@ -117,7 +117,7 @@ def test_a_paused_agent_blocks_motion_but_not_the_watermark_and_moves_nothing_wh
     bench.run(story)
 
 
-def test_a_person_can_confirm_for_an_agent_that_is_gone(bench):
+def test_a_person_can_confirm_that_an_agent_is_gone(bench):
     async def story():
         await lose_agent_just_before_the_write(bench, bench.world.power_loss)
         await bench.change(confirm=True)
