@@ -18,8 +18,8 @@ from beamloop.errors import BeamloopError
 from beamloop.ledger import ledger_state
 from beamloop.ledger.counting import all_epochs, epoch_join, strays
 from beamloop.ledger.judging import judge, sample
-from beamloop.ledger.leading import trimming
-from beamloop.ledger.publishing import old_results
+from beamloop.ledger.leading import result_saver
+from beamloop.ledger.publishing import result_log
 from beamloop.ledger.queries import messages
 from beamloop.ledger.recovery import catch_up, checkpoint_transfer, checkpointer
 from beamloop.net.calls import Caller
@@ -30,10 +30,11 @@ BOUNDS = {
     (all_epochs, "CACHED_OLD_EPOCHS"): (1, 64),
     (epoch_join, "NEWEST_EPOCHS"): (1, 8),
     (ledger_state, "RECORDS_KEPT_S"): (5.0, 60.0),
-    (old_results, "RECENT_EPOCHS"): (2, 6, 500),
-    (trimming, "LEAST_EPOCHS"): (1,),
-    (trimming, "OLD_EPOCHS_FORMAT"): (1,),
+    (result_log, "RECENT_EPOCHS"): (2, 6, 500),
+    (result_saver, "LEAST_EPOCHS"): (1,),
+    (result_saver, "OLD_EPOCHS_FORMAT"): (1,),
     (catch_up, "LEAST_BATCHES"): (1, 1, 30),
+    (result_saver, "COPY_EVERY_S"): (0.2, 1.0),
     (catch_up, "TAIL_S"): (0.5, 3.0),
     (catch_up, "BATCHES_A_FOLD"): (1, 50),
     (catch_up, "UNCHANGED_AT_ONCE"): (2, 100),

@@ -16,7 +16,8 @@ from beamloop.control.epoch_map import map_writes, page_key
 from beamloop.control.epoch_pages import EPOCHS_A_PAGE, page_of
 from beamloop.ledger.counting.all_epochs import _PLACE, _Stored
 from beamloop.ledger.counting.capture_clock import Place
-from beamloop.ledger.publishing import old_results, published
+from beamloop.ledger.counting.expiry_record import own_records
+from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.ledger.recovery.checkpointer import _Manifest
 from beamloop.model.epochs import Watermark
@@ -55,13 +56,15 @@ class History:
         ]
 
     async def write(self, ledger_folder, save_records, commit):
-        counted, rows = BatchSet(), np.zeros(self._age, old_results._ROW)
+        counted, rows = BatchSet(), np.zeros(self._age, result_log._ROW)
         with closing(Database(FolderDisk(ledger_folder), FILE_NAME)) as database:
             for first in range(0, self._age, PERIOD):
                 numbers = range(first, first + PERIOD)
                 results = [self._published(number, rows) for number in numbers]
-                for records in old_results.records_of(results):
-                    counted.add(await save_records(records))
+                for part in range(0, PERIOD, BLOCK_ROWS // 2):
+                    counted.add(
+                        await save_records(_record_of(results[part : part + BLOCK_ROWS // 2], numbers.stop))
+                    )
                 database.add(
                     sealed("results", n, encode([its])) for n, its in zip(numbers, results, strict=True)
                 )
@@ -84,8 +87,8 @@ class History:
 
     def _published(self, number, rows):
         original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
-        (entries,) = decode(self._read("results", original))
-        result = published.decode_result(entries[published.result_key(original)])
+        past = decode(self._read("results", original), type=list[result_log._Past])[-1]
+        result = published.decode_result(past.result)
         frames, began_unix_s = epoch.first_frame - result.first_frame, epoch.frame_times[0][1]
         result = replace(
             result,
@@ -102,12 +105,11 @@ class History:
         rows[number] = result.version, result.edge.coverage.included, began_unix_s * (epoch.kind == "steady")
         windows = [
             replace(window, first_frame=window.first_frame + frames, end_frame=window.end_frame + frames)
-            for window in published.decode_windows(entries[published.windows_key(original, 0)])
+            for window in published.decode_windows(past.windows[published.windows_key(original, 0)])
         ]
-        return {
-            published.result_key(number): encode(result),
-            published.windows_key(number, 0): encode(windows),
-        }
+        return result_log._Past(
+            encode(result), {published.windows_key(number, 0): encode(windows)}, BatchSet()
+        )
 
     def _rows_of(self, number):
         original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
@@ -150,7 +152,7 @@ class History:
                 data = result_rows.tobytes()
             elif name == "column places":
                 data = np.array([(1, self._beamline.first_frame(n)) for n in range(count)], _PLACE).tobytes()
-            elif name.startswith("column highest version"):
+            elif name.startswith("column end of the old"):
                 data = np.int64(self._age).tobytes()
             elif name.endswith("counters"):
                 data = np.array(
@@ -163,6 +165,12 @@ class History:
             for key, start in enumerate(range(0, len(data), CHUNK_BYTES)):
                 yield sealed(name, key, data[start : start + CHUNK_BYTES])
         yield sealed(*_HEADER, encode(_Header(self._header.meaning, sizes)))
+
+
+def _record_of(pasts, old_before):
+    windows = {key: page for past in pasts for key, page in past.windows.items()}
+    results = [msgspec.Raw(past.result) for past in pasts]
+    return own_records(result_log.ResultRecord(results, BatchSet(), windows, old_before))
 
 
 def _moved(verdict, number):

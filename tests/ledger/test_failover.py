@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.queries.messages import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
-from beamloop.ledger.recovery.final_results import FinalResults
 from beamloop.ledger.upkeep.loss_rescan import LossRescan, of_kind
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind
@@ -542,7 +542,7 @@ def test_a_late_hit_that_is_unanswered_when_nobody_remembers_lowers_no_coverage(
 @pytest.mark.parametrize("saved", [False, True])
 def test_a_loss_between_closed_and_final_shows_final_only_if_that_result_is_saved(monkeypatch, saved):
     """Nobody can know whether a saved result was shown, so it must be. One that is not saved cannot have been."""
-    hutch, save, saved_epochs, wiped = Hutch(), FinalResults._save, set(), asyncio.Event()
+    hutch, save, saved_epochs, wiped = Hutch(), ResultSaver._save_due, set(), asyncio.Event()
     hutch.unsent = lambda frames: frames % 50 == 0
 
     async def save_in_time_or_not(finals, results):
@@ -566,7 +566,7 @@ def test_a_loss_between_closed_and_final_shows_final_only_if_that_result_is_save
         wiped.set()
         await hutch.until(lambda: shown() == [("final", 9), ("final", 8)], within_s=1)
 
-    monkeypatch.setattr(FinalResults, "_save", save_in_time_or_not)
+    monkeypatch.setattr(ResultSaver, "_save_due", save_in_time_or_not)
     hutch.run(story)
 
 

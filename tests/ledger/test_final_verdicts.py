@@ -7,7 +7,7 @@ import pytest
 
 from beamloop.control.epoch_map import revision_writes
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
-from beamloop.ledger.recovery.final_results import FinalResults
+from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import BatchId
 from beamloop.storage.batchset import BatchSet
@@ -54,13 +54,13 @@ def test_a_final_verdict_outlives_the_disks_of_store_and_ledger(monkeypatch, los
 
 
 def test_no_result_is_final_or_changes_over_before_it_is_saved(monkeypatch):
-    hutch, save, slow = Hutch(ledgers=1), FinalResults._save, asyncio.Event()
+    hutch, save, slow = Hutch(ledgers=1), ResultSaver._save_due, asyncio.Event()
 
     async def save_later(*arguments):
         await slow.wait()
         await save(*arguments)
 
-    monkeypatch.setattr(FinalResults, "_save", save_later)
+    monkeypatch.setattr(ResultSaver, "_save_due", save_later)
 
     async def story():
         await asyncio.sleep(2)

@@ -33,6 +33,7 @@ def slow_reading(monkeypatch):
 
     monkeypatch.setattr(Log, "read", slowly)
     monkeypatch.setattr("beamloop.ledger.recovery.catch_up.TAIL_S", 3.0)
+    monkeypatch.setattr("beamloop.ledger.leading.result_saver.COPY_EVERY_S", 1.0)
     monkeypatch.setattr("beamloop.ledger.recovery.catch_up.LEAST_BATCHES", 50)
     monkeypatch.setattr("beamloop.ledger.recovery.catch_up.BATCHES_A_FOLD", 16)
     monkeypatch.setattr("beamloop.ledger.recovery.batch_merge.ROWS_A_FETCH", 60)

@@ -7,17 +7,19 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import PREFIX, EpochMap, epoch_key, revision_writes
-from beamloop.ledger.publishing.published_high_water import PublishedHighWater
-from beamloop.ledger.recovery import final_results
-from beamloop.ledger.recovery.catch_up import CatchUp
-from beamloop.ledger.recovery.saved_results import recall, results_in
+from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.expiry_record import read_own
+from beamloop.ledger.leading.result_saver import ResultSaver
+from beamloop.ledger.publishing.result_log import ResultLog
+from beamloop.ledger.recovery.catch_up import CatchUp, last_saved_commit
 from beamloop.ledger.upkeep.loss_rescan import of_kind
+from beamloop.model.entries import Grid
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import Kind
 from beamloop.model.tags import Tagging
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
-from tests.ledger.hutch import RATE_HZ, Hutch
+from tests.ledger.hutch import RATE_HZ, READER, Hutch
 from tests.ledger.test_history import findings, is_reading, run_epochs, slow_reading  # noqa: F401
 
 
@@ -97,7 +99,7 @@ def test_the_current_result_does_not_wait_for_the_whole_history():
 
 @pytest.mark.parametrize("piece_bytes", [1000, 1 << 18])
 def test_old_results_never_change_while_the_history_is_read(monkeypatch, piece_bytes):
-    monkeypatch.setattr("beamloop.ledger.recovery.saved_results.PIECE_BYTES", piece_bytes)
+    monkeypatch.setattr("beamloop.ledger.leading.result_saver.RECORD_BYTES", piece_bytes)
     hutch = Hutch(ledgers=1)
     hutch.unsent = lambda frames: frames % 397 == 0
 
@@ -121,7 +123,7 @@ def test_a_late_frame_that_was_shown_after_the_last_copy_is_not_taken_back(monke
 
     async def story():
         await run_epochs(hutch, *[2] * 6)
-        monkeypatch.setattr("beamloop.ledger.recovery.saved_results.ResultSaver.note_commit", lambda *_: None)
+        stop_copying(monkeypatch)
         await hutch.save(np.array([1000]))
         await hutch.until(lambda: hutch.seen.results[1].edge.missing == 0)
         shown = hutch.seen.results[1].edge.coverage
@@ -141,37 +143,46 @@ def test_a_copy_that_tells_of_batches_or_epochs_that_are_gone_is_not_used():
         nodes = hutch.cluster.nodes("edge")
         holdings = await LogClient(hutch.host, nodes).holdings(1.0)
         held = BatchSet.union(it.batches for it in holdings.values())
-        assert await recall(hutch.host, nodes, held, known)
-        assert not await recall(hutch.host, nodes, held - of_kind(held, Kind.OUTCOMES), known)
+
+        async def last_epoch(known):
+            return (await last_saved_commit(hutch.host, nodes, held, known)).current.epoch
+
+        assert await last_epoch(known) == 2
+        assert not await last_saved_commit(hutch.host, nodes, held - of_kind(held, Kind.OUTCOMES), known)
         known.watermark = replace(known.watermark, frame=known.current.first_frame + 1)
-        assert not await recall(hutch.host, nodes, held, known)
+        assert await last_epoch(known) == 1
         entries = await hutch.store.scan(PREFIX)
         del entries[epoch_key(known.current.number)]
         (shorter := EpochMap()).apply(entries, None)
         assert len(shorter.epochs) == len(known.epochs) - 1
-        assert not await recall(hutch.host, nodes, held, shorter)
+        assert await last_epoch(shorter) == 1
 
     hutch.run(story)
 
 
-def test_a_copy_from_before_a_reindexing_is_not_used():
+def test_a_copy_from_before_a_reindexing_does_not_bring_the_old_version_back(monkeypatch):
     hutch = Hutch(ledgers=1)
+    revision = revision_writes(1, [Revision(epochs=(0,), indexing=Indexing(version=1), cell="")])
 
     async def story():
-        await run_epochs(hutch, 2, 2, 3)
-        (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
-        nodes = hutch.cluster.nodes("edge")
-        holdings = await LogClient(hutch.host, nodes).holdings(1.0)
-        held = BatchSet.union(it.batches for it in holdings.values())
-        assert await recall(hutch.host, nodes, held, known)
-        known.epochs[0] = replace(known.epochs[0], indexing=Indexing(version=1))
-        assert not await recall(hutch.host, nodes, held, known)
+        await run_epochs(hutch, *[2] * 7)
+        stop_copying(monkeypatch)
+        await hutch.store.commit({}, revision)
+        await hutch.until(lambda: hutch.seen.results[0].indexing.version == 1)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        await asyncio.sleep(1)
+        before = findings(hutch.seen.results[0]), hutch.seen.windows(0)
+        await lose_store_and_ledger(hutch, revision)
+        assert await is_reading(hutch)
+        while await is_reading(hutch):
+            assert (findings(hutch.seen.results[0]), hutch.seen.windows(0)) == before
+            await asyncio.sleep(0.05)
 
     hutch.run(story)
 
 
 def stop_copying(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.recovery.saved_results.ResultSaver.note_commit", lambda *_: None)
+    monkeypatch.setattr(ResultSaver, "_uncopied", lambda _: None)
 
 
 def finals_of(hutch):
@@ -215,16 +226,16 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
 
         async def recalled(held, **changes):
             known.epochs[1] = replace(ours, **changes)
-            await final_results.recall(
-                hutch.host, nodes, held, known, high_water := PublishedHighWater(), lambda _: False
-            )
-            return high_water.result(1)
+            log = ResultLog(EpochJoin(Grid.at(RATE_HZ), READER), known, lambda: held)
+            async for records in read_own(hutch.host, nodes):
+                log.take(records)
+            return (result := log.result(1)) and result.state == "final"
 
-        assert (await recalled(held)).state == "final"
+        assert await recalled(held)
         assert not await recalled(held - of_kind(held, Kind.OUTCOMES))
         assert not await recalled(held, end_frame=ours.end_frame + 1)
         assert not await recalled(held, end_frame=None)
-        assert not await recalled(held, indexing=Indexing(version=1))
+        assert not await recalled(held, first_frame=ours.first_frame + 1)
 
     hutch.run(story)
 
@@ -243,7 +254,7 @@ def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfil
 
 
 def test_results_are_copied_though_every_tenure_is_shorter_than_the_time_between_copies(monkeypatch):
-    monkeypatch.setattr("beamloop.ledger.recovery.catch_up.TAIL_S", 15.0)
+    monkeypatch.setattr("beamloop.ledger.leading.result_saver.COPY_EVERY_S", 5.0)
     hutch = Hutch(ledgers=2)
 
     async def story():
@@ -256,8 +267,10 @@ def test_results_are_copied_though_every_tenure_is_shorter_than_the_time_between
         (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
         nodes = hutch.cluster.nodes("edge")
         holdings = await LogClient(hutch.host, nodes).holdings(1.0)
-        copy = await recall(hutch.host, nodes, BatchSet.union(it.batches for it in holdings.values()), known)
-        assert len(results_in(copy)) >= 5
+        copy = await last_saved_commit(
+            hutch.host, nodes, BatchSet.union(it.batches for it in holdings.values()), known
+        )
+        assert copy.current.epoch >= 4
 
     hutch.run(story)
 

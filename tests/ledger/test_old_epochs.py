@@ -18,11 +18,11 @@ from beamloop.ledger.counting import all_epochs, epoch_join
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.judging import judge
 from beamloop.ledger.judging.judge import Judge
-from beamloop.ledger.leading import trimming
-from beamloop.ledger.publishing import old_results
+from beamloop.ledger.leading import result_saver
+from beamloop.ledger.publishing import result_log
 from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
 from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
-from beamloop.ledger.recovery import catch_up, checkpointer, final_results
+from beamloop.ledger.recovery import catch_up, checkpointer
 from tests.ledger.hutch import Hutch, is_hit, outcome_records
 from tests.ledger.test_failover import health
 
@@ -33,8 +33,8 @@ RECENT, EPOCHS = 4, 16
 
 @pytest.fixture(autouse=True)
 def few_recent_epochs(monkeypatch):
-    monkeypatch.setattr(old_results, "RECENT_EPOCHS", RECENT)
-    monkeypatch.setattr(trimming, "LEAST_EPOCHS", 1)
+    monkeypatch.setattr(result_log, "RECENT_EPOCHS", RECENT)
+    monkeypatch.setattr(result_saver, "LEAST_EPOCHS", 1)
     monkeypatch.setattr(ledger_state, "RECORDS_KEPT_S", 1.0)
     monkeypatch.setattr(checkpointer, "CHECKPOINT_EVERY_S", 1.0)
     monkeypatch.setattr(all_epochs, "CACHED_OLD_EPOCHS", 2)
@@ -181,14 +181,12 @@ def test_a_takeover_or_a_restart_does_not_go_through_the_old_epochs(monkeypatch,
 
 
 def test_a_store_that_has_restarted_gets_the_recent_results_back_without_reading_the_old_ones(monkeypatch):
-    hutch, read, fits = Hutch(ledgers=1), set(), final_results.fits
-    monkeypatch.setattr(
-        final_results, "fits", lambda result, known: read.add(result.epoch) or fits(result, known)
-    )
+    hutch, read, entries = Hutch(ledgers=1), set(), result_log.ResultLog.entries
 
     async def story():
         await grow_old(hutch)
         before, version = dict(hutch.seen.results), hutch.seen.head.version
+        monkeypatch.setattr(result_log.ResultLog, "entries", lambda log, n: read.add(n) or entries(log, n))
         hutch.world.wipe("store0")
         await hutch.restart_sealed_store()
         await hutch.until(lambda: hutch.seen.head.version > version + 10**6)

@@ -6,8 +6,8 @@ import pytest
 
 from beamloop.ledger import ledger_state
 from beamloop.ledger.counting import all_epochs
-from beamloop.ledger.leading import trimming
-from beamloop.ledger.publishing import old_results
+from beamloop.ledger.leading import result_saver
+from beamloop.ledger.publishing import result_log
 from beamloop.ledger.recovery import checkpointer
 from tests.ledger.corrections import OTHER_CELL, Shift
 
@@ -22,9 +22,9 @@ def put_away(monkeypatch):
         all_epochs.AllEpochs, "put_away", lambda epochs, n: numbers.append(n) or put(epochs, n)
     )
     monkeypatch.setattr(all_epochs, "CACHED_OLD_EPOCHS", 1)
-    monkeypatch.setattr(old_results, "RECENT_EPOCHS", 2)
-    monkeypatch.setattr(trimming, "LEAST_EPOCHS", 1)
-    monkeypatch.setattr(trimming, "OLD_EPOCHS_FORMAT", 1)
+    monkeypatch.setattr(result_log, "RECENT_EPOCHS", 2)
+    monkeypatch.setattr(result_saver, "LEAST_EPOCHS", 1)
+    monkeypatch.setattr(result_saver, "OLD_EPOCHS_FORMAT", 1)
     monkeypatch.setattr(checkpointer, "CHECKPOINT_EVERY_S", 0.5)
     monkeypatch.setattr(ledger_state, "RECORDS_KEPT_S", 5.0)
     return numbers

@@ -11,7 +11,7 @@ from beamloop.control.epoch_map import revision_writes
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.expiry_record import own_records
 from beamloop.ledger.publishing.published import windows_key
-from beamloop.ledger.recovery import final_results
+from beamloop.ledger.publishing.result_log import ResultRecord
 from beamloop.ledger.upkeep.expiry import expiry_record_due
 from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.records import VERSION_SHIFT, BatchId, Records
@@ -31,8 +31,9 @@ def of_version(version, frames):
     return records
 
 
-async def save_result(hutch, result, windows):
-    await hutch.log.save(own_records(final_results._Record([result], BatchSet(), windows)))
+async def save_result(hutch, result, windows, counted=None):
+    results = [msgspec.Raw(msgspec.msgpack.encode(result))]
+    await hutch.log.save(own_records(ResultRecord(results, counted or BatchSet(), windows)))
 
 
 @pytest.mark.parametrize("number", [1, 9])
@@ -64,7 +65,7 @@ def test_a_result_that_counts_hits_of_an_absent_batch_stays_out():
         ours, absent = hutch.seen.results[0], BatchSet()
         absent.add(BatchId(1, 0))
         theirs = replace(ours, version=10**9, edge=replace(ours.edge, hits=ours.edge.hits + 1))
-        await hutch.log.save(own_records(final_results._Record([theirs], absent)))
+        await save_result(hutch, theirs, {}, absent)
         await lose_store_and_ledger(hutch)
         await hutch.finish()
 

@@ -1,12 +1,15 @@
 """For a tool: the results of old epochs, which have left the control store for the two-copy log."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from functools import partial, reduce
 
 from beamloop.config.cluster import Node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.counting.expiry_record import read_own
-from beamloop.ledger.publishing.old_results import entries_in, fits
-from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
+from beamloop.ledger.publishing.published import decode_result, result_key
+from beamloop.ledger.publishing.published_high_water import merged
+from beamloop.ledger.publishing.result_log import ResultRecord, fits
 from beamloop.model.results import Result
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -17,20 +20,20 @@ class LoggedResults:
 
     def __init__(self) -> None:
         self._read = BatchSet()
-        self._results: list[Result] = []
+        self._by_epoch = defaultdict[int, list[bytes]](list)
 
     async def added_to(
         self, stored: Mapping[int, Result], known: EpochMap, host: Host, edges: Iterable[Node]
     ) -> dict[int, Result]:
         """The store's results, which must have been read before this call, with those that it no longer has."""
-        if len(stored) <= max(stored, default=-1):
-            async for records in read_own(host, edges, self._read):
-                for entries in entries_in(records):
-                    self._results += (
-                        decode_result(entries[key]) for key in entries if key.startswith(RESULTS_PREFIX)
-                    )
+        if not (absent := set(range(max(stored, default=0))).difference(stored)):
+            return dict(sorted(stored.items()))
+        async for records in read_own(host, edges, self._read):
+            if record := ResultRecord.read(records):
+                for value in map(bytes, record.results):
+                    self._by_epoch[decode_result(value).epoch].append(value)
         results = dict(stored)
-        for result in self._results:
-            if fits(result, known) and result.version >= results.get(result.epoch, result).version:
-                results[result.epoch] = result
+        for number in absent:
+            if ours := [value for value in self._by_epoch[number] if fits(decode_result(value), known)]:
+                results[number] = decode_result(reduce(partial(merged, result_key(number)), ours))
         return dict(sorted(results.items()))

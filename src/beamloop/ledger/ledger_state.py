@@ -22,8 +22,8 @@ from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.publishing.advice_shown import AdviceShown
-from beamloop.ledger.publishing.old_results import OldResults
 from beamloop.ledger.publishing.published_high_water import Progress
+from beamloop.ledger.publishing.result_log import ResultLog
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.net.epoch_store import EpochStore
@@ -51,7 +51,6 @@ class LedgerState:
         reader.geometries = self.map.geometries
         self.clock = CaptureClock()
         self.join = join = EpochJoin(Grid.at(cluster.detector.rate_hz), reader, store)
-        self.old_results = OldResults(store, self.map)
         self.judge = Judge(
             join, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
         )
@@ -62,6 +61,7 @@ class LedgerState:
         self.copy_places = CopyPlaces()
         self.reports = TwoCopyQuorum(BatchSet())
         self.following = LogFollower(host, cluster.nodes("edge"), self.reports, self._take, lambda: join.full)
+        self.result_log = ResultLog(join, self.map, lambda: self.reports.counted() | self.following.deferred)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
         self.on_take: Callable[[Lot], None] | None = None
@@ -166,7 +166,7 @@ class LedgerState:
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)
         self.join.take_lot(lot)
-        self.old_results.take(lot.records)
+        self.result_log.take(lot.records)
         for note in self.listeners:
             note(lot)
         self.lanes.note(lot.records)

@@ -40,7 +40,7 @@ from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
 from beamloop.ledger.leading.ledger_leader import LedgerLeader
 from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.publishing import old_results, published
+from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
 from beamloop.ledger.quality.service import QualityService
 from beamloop.ledger.queries.glimpses import Glimpses
@@ -178,10 +178,7 @@ class Ledger:
         self._edge_log = edge_log
         self._high_water = high_water
         self._ledger_state = ledger_state = LedgerState(host, cluster, reader, epochs)
-        high_water.old_value, ledger_state.old_results.on_take = (
-            ledger_state.old_results.value,
-            high_water.note_old,
-        )
+        high_water.old_value = ledger_state.result_log.old_value
         ledger_state.join.columns.of(_conflicts)
         self._survey = LossRescan(host, cluster.nodes("edge"), ledger_state)
         self._keeper = Checkpointer(host, lending, ledger_state, high_water)
@@ -195,9 +192,7 @@ class Ledger:
         self._hutch = ledger_state.judge.hutch and HutchIndexing(
             host, ledger_state.judge.hutch, StoredHits(ledger_state.join, edge_log), open_engine
         )
-        self._rivals = LedgerPeers(
-            host, _others(cluster, node), ledger_state.following.nodes, high_water, self._fitness
-        )
+        self._rivals = LedgerPeers(host, _others(cluster, node), ledger_state.following.nodes, self._fitness)
         self._history = CatchUp(host, cluster, ledger_state, edge_log, high_water)
         self._moves = KeptMoves(host, cluster, ledger_state.judge.review.memory)
         self._commissioned = CommissionedKnobs(host, cluster, ledger_state.judge.review.memory)
@@ -229,7 +224,7 @@ class Ledger:
         hear_members(router, host)
         CentreReports(host).register(router)
         self._query_server.register(router)
-        answer_on_old_epochs(router, ledger_state.old_results, lambda: self._tenure.active)
+        answer_on_old_epochs(router, ledger_state.result_log, lambda: self._tenure.active)
         self._glimpses.register(router)
         self._live.register(router)
         self._completeness.register(router)
@@ -346,7 +341,7 @@ class Ledger:
         ledger_state = self._ledger_state
         while True:
             await asyncio.sleep(lane_watch.LOOK_EVERY_S)
-            newest = ledger_state.join.entries_by_epoch[-old_results.RECENT_EPOCHS :]
+            newest = ledger_state.join.entries_by_epoch[-result_log.RECENT_EPOCHS :]
             ledger_state.lanes.look(newest, caught_up=ledger_state.following.caught_up())
 
     async def _keep_samples_few(self) -> NoReturn:
@@ -359,7 +354,7 @@ class Ledger:
         join, judge = self._ledger_state.join, self._ledger_state.judge
         while True:
             await asyncio.sleep(PREPARE_EVERY_S)
-            if len(join.entries_by_epoch) > old_results.RECENT_EPOCHS and not join.unread:
+            if len(join.entries_by_epoch) > result_log.RECENT_EPOCHS and not join.unread:
                 self._ledger_state.fold()
                 data_set_so_far(join.entries_by_epoch[-1], join, judge, self._ledger_state.instrument)
                 await judge.best.prepare(join.entries_by_epoch[-1])
@@ -371,12 +366,12 @@ class Ledger:
         if not self._history.reading:
             return None
         # Two that read side by side must not take the lease from each other.
-        values, old = self._high_water.values, self._ledger_state.old_results
+        values, saved = self._high_water.values, self._ledger_state.result_log
         results = (
             published.decode_result(values[key]) for key in values if key.startswith(published.RESULTS_PREFIX)
         )
-        shown = old.included + sum(
-            result.edge.coverage.included for result in results if result.epoch not in old
+        shown = saved.old_included + sum(
+            result.edge.coverage.included for result in results if not saved.is_old(result.epoch)
         )
         return int(0.9 * shown) if 2 * counted < shown else None
 

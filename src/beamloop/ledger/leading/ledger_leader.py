@@ -21,12 +21,11 @@ from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.leading.leader_watch import LeaderWatch
 from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.leading.publisher import UPHELD_AT_ONCE, Publisher
-from beamloop.ledger.leading.trimming import keep_trimming
+from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
-from beamloop.ledger.publishing import old_results, published
+from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater, progress_in
 from beamloop.ledger.recovery.catch_up import CatchUp
-from beamloop.ledger.recovery.saved_results import ResultSaver
 from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.ledger.upkeep.single_copies import SingleCopies
 from beamloop.model.records import Kind
@@ -72,9 +71,9 @@ class LedgerLeader:
         self._history = history
         self._dispatcher = dispatcher
         self._edge_log = edge_log
-        self._finals = history.final_results()
+        self._saver = ResultSaver(host, ledger_state, high_water, edge_log)
         self._publisher = Publisher(
-            ledger_state, high_water, self._finals, address, host.membership.experiment
+            ledger_state, high_water, self._saver, address, host.membership.experiment
         )
 
     async def serve(self, lease: Lease) -> None:
@@ -97,27 +96,22 @@ class LedgerLeader:
         try:
             head = await self._succeed(lease)
             if restored := head is None:
-                recalled = await self._history.recall_final_results()
+                await self._history.recall_results()
                 async for superseded in self._history.recount_superseded():
                     self._publisher.restore(superseded)
             self._publisher.begin(lease.term, head)
             self._ledger_state.on_change = self._publisher.note
             if restored:
-                await self._renew_results(recalled)
+                await self._renew_results()
                 await self._repair(lease)
             self.active = self._ledger_state.folds_briefly = True
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
                 tasks.create_task(self._take_over_recent_epochs())
-                reports, is_due = self._ledger_state.reports, self._publisher.is_due
-                tasks.create_task(
-                    keep_trimming(self._host, self._high_water, reports, self._edge_log, is_due)
-                )
                 tasks.create_task(self._ledger_state.judge.best.keep_searching())
-                tasks.create_task(self._finals.run(self._publisher.note_saved))
-                tasks.create_task((saver := self._history.saver()).run())
-                await self._keep_publishing(lease, saver)
+                tasks.create_task(self._saver.run(self._publisher.note_saved, self._publisher.is_due))
+                await self._keep_publishing(lease)
         finally:
             self.active, self._ledger_state.folds_briefly = False, True
             self._ledger_state.on_change, self._taking_over_since = None, math.inf
@@ -132,16 +126,13 @@ class LedgerLeader:
         entries = followed or await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
         ledger_state.apply_map(ledger_state.map.apply(dict(charted), None))
-        high_water.hear(stored := Update(dict(entries), whole=not followed))
-        high_water.note_old(list(high_water.values), ledger_state.old_results.version)
-        # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
+        high_water.hear(Update(dict(entries), whole=not followed))
+        # After a gap in the terms, the store may have forgotten commits. Then only the logs know.
         doubtful = PROGRESS_KEY not in entries or high_water.progress.term != term - 1
         restored = PROGRESS_KEY not in entries or restored_between(high_water.progress.term, term)
         self._history.in_doubt, as_stored = doubtful, progress_in(entries)
         if doubtful:
             ledger_state.following.start_afresh()
-            await self._rivals.hear_high_waters()
-            high_water.hear(stored)
         if restored:
             await self._accept_single_copies(store_is_empty=PROGRESS_KEY not in entries)
         progress = high_water.progress
@@ -160,7 +151,7 @@ class LedgerLeader:
                 not doubtful or (read_all and self._history.covers_forgotten(as_stored))
             )
             # Old results are only in the log, and nothing may be published below them.
-            if len(ledger_state.join.entries_by_epoch) > old_results.RECENT_EPOCHS:
+            if len(ledger_state.join.entries_by_epoch) > result_log.RECENT_EPOCHS:
                 complete &= not of_kind(ledger_state.following.deferred, Kind.CONTROL_LOG)
             # A ledger that has just started needs a few beats to tell how old its counts are.
             dated = late or ledger_state.age_s(len(ledger_state.join.entries_by_epoch) - 1) < UNKNOWN_AGE_S
@@ -175,6 +166,7 @@ class LedgerLeader:
         if owed:
             log.error("%d published batches are on no edge node that answers", len(owed))
         self._history.in_doubt = False
+        high_water.version = max(high_water.version, ledger_state.result_log.version)
         ledger_state.join.expire(progress.expired)
         ledger_state.join.expire_pixels(progress.pixels_expired)
         if (head := entries.get(published.HEAD_KEY)) and restored:
@@ -209,8 +201,7 @@ class LedgerLeader:
         while self._publisher.check_older():
             await asyncio.sleep(RETRY_S)
 
-    async def _renew_results(self, recalled: set[int]) -> None:
-        """The high-water mark has every final result that was ever shown of the `recalled` epochs."""
+    async def _renew_results(self) -> None:
         ledger_state, work = self._ledger_state, float(RENEWED_AT_ONCE)
         for epoch_entries in ledger_state.join.entries_by_epoch.recent_from():
             is_unread = ledger_state.join.is_unread(number := epoch_entries.epoch.number)
@@ -224,7 +215,7 @@ class LedgerLeader:
             ):
                 await asyncio.sleep(RETRY_S)
                 ledger_state.fold()
-            self._publisher.renew(epoch_entries, recalled=number in recalled)
+            self._publisher.renew(epoch_entries)
 
     async def _repair(self, lease: Lease) -> None:
         while self._high_water.unwritten:
@@ -253,13 +244,13 @@ class LedgerLeader:
         replaced = await self.single_copies.replaced_by_rows(at_hand, may_have_counted=may_have_counted)
         following.accept_single_copy((single - doubtful) | replaced)
 
-    async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
+    async def _keep_publishing(self, lease: Lease) -> NoReturn:
         ledger_state = self._ledger_state
         while True:
             ledger_state.map.changed.clear()
             ledger_state.fold()
             epochs = len(ledger_state.join.entries_by_epoch)
-            writes = self._publisher.prepare(saver.uncopied_s)
+            writes = self._publisher.prepare()
             try:
                 await lease.commit(writes)
             except Unreachable as error:
@@ -269,7 +260,7 @@ class LedgerLeader:
             self._publisher.committed(writes)
             if ledger_state.age_s(epochs - 1) > HAND_OVER_AT_S:
                 self._rivals.note_late_results()
-            saver.note_commit(self._high_water.values, writes)
+            self._saver.note_commit(writes)
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):
                     await ledger_state.map.changed.wait()

@@ -20,6 +20,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes
 from beamloop.ledger.indexing.indexing_watch import RemoteAge
 from beamloop.ledger.judging.assessment import Shown
+from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import reindexing, tag_results
 from beamloop.ledger.publishing.published import (
@@ -37,8 +38,8 @@ from beamloop.ledger.publishing.published_high_water import (
     coverage,
     result_above,
 )
+from beamloop.ledger.publishing.result_log import has_the_counts
 from beamloop.ledger.publishing.warnings import warnings_of
-from beamloop.ledger.recovery.final_results import FinalResults, has_the_counts
 from beamloop.ledger.recovery.held_results import (
     HeldResults,
     as_published,
@@ -76,7 +77,7 @@ class Publisher:
         self,
         ledger_state: LedgerState,
         high_water: PublishedHighWater,
-        finals: FinalResults,
+        saver: ResultSaver,
         address: str,
         experiment: str,
     ) -> None:
@@ -87,7 +88,7 @@ class Publisher:
         self._judge = ledger_state.judge
         self._remote_age = RemoteAge(ledger_state.clock)
         self._high_water = high_water
-        self._finals = finals
+        self._saver = saver
         self._carried = HeldResults(ledger_state.join, high_water)
         self._upheld = Numbers()  # Epochs whose published calls the judge has taken over in this tenure.
         self._unchecked: list[int] = []  # Recent epochs that have not been made due in this tenure, in order.
@@ -123,7 +124,7 @@ class Publisher:
     def is_due(self, number: int) -> bool:
         """Whether this epoch's result or windows are about to be worked out again, or saved as final."""
         is_unchecked = bool(self._unchecked) and number <= self._unchecked[-1]
-        return number in self._due or is_unchecked or self._finals.is_due(number)
+        return number in self._due or is_unchecked or self._saver.is_due(number)
 
     def _check_newest(self, count: int) -> None:
         numbers, self._unchecked = self._unchecked[-count:], self._unchecked[:-count]
@@ -147,17 +148,21 @@ class Publisher:
         """One that has waited only to be called final need not be worked out again."""
         for result in results:
             old = None if (number := result.epoch) in self._due else self._high_water.result(number)
-            if (
-                old
-                and old.state != result.state
-                and _content(replace(old, state="final")) == _content(result)
-            ):
-                self._high_water.raise_result(
-                    replace(old, state="final", version=self._high_water.version + 1)
-                )
-                self._finals.note_windows(number)
+            if old and _content(replace(old, state="final")) == _content(result):
+                # That of an old epoch may have come from the log just now, and no viewer has heard of it.
+                if old.state != "final" or result_key(number) not in self._high_water.values:
+                    self._high_water.raise_result(
+                        replace(old, state="final", version=self._high_water.version + 1)
+                    )
+                self._note_windows(number)
             else:
                 self.note({number: []})
+
+    def _note_windows(self, number: int) -> None:
+        if self._join.entries_by_epoch[number].epoch.superseded and (
+            result := self._high_water.result(number)
+        ):
+            self._saver.note_windows(result)
 
     def covers_high_water(self) -> bool:
         """Whether this ledger's map has reached the one behind what was published."""
@@ -175,7 +180,7 @@ class Publisher:
             or epoch_entries.epoch.end_frame is not None
         )
 
-    def prepare(self, uncopied_s: float) -> Writes:
+    def prepare(self) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         high_water, entries_by_epoch = self._high_water, self._join.entries_by_epoch
         was_current, current = high_water.newest_epoch, self._advance()
@@ -194,7 +199,7 @@ class Publisher:
                 budget -= 1
             if not pages:
                 del self._due[number]
-                self._finals.note_windows(number)
+                self._note_windows(number)
         current_key = result_key(current)
         new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
         others = [key for key in reversed(high_water.unwritten) if key != current_key]
@@ -203,7 +208,6 @@ class Publisher:
             counted,
             self._join.expired,
             self._term,
-            uncopied_s=uncopied_s,
             pixels_expired=self._join.pixels_expired,
         )
         taken_bytes = 2 * len(high_water.values[current_key]) + len(msgspec.msgpack.encode(progress))
@@ -213,11 +217,11 @@ class Publisher:
                 high_water.raise_result(
                     newest := replace(decode_result(high_water.values[key]), version=self._next())
                 )
-        old = self._ledger_state.old_results
+        log = self._ledger_state.result_log
         obsolete = dict.fromkeys(high_water.obsolete()[: MAX_KEYS_A_COMMIT - len(keys)])
         head = {
             HEAD_KEY: msgspec.msgpack.encode(
-                Head(newest.version, newest, self._address, old.end, old.version)
+                Head(newest.version, newest, self._address, log.old_before, log.old_version)
             )
         }
         shown = len(keys) == len(others) and not (
@@ -247,24 +251,18 @@ class Publisher:
         for page in range(self._page_of(max(0, epoch_entries.slice_count - 1)) + 1):
             self._high_water.raise_windows(new.epoch, page, self._windows(epoch_entries, page))
 
-    def renew(self, epoch_entries: EpochEntries, *, recalled: bool) -> None:
+    def renew(self, epoch_entries: EpochEntries) -> None:
         """A forgotten commit may have had any version and counts. So this result must be written before any head.
 
-        Unless its final results are all `recalled`, it may have been shown as final, and cannot wait to be saved.
         An old final result whose counts still hold only gets a new version, and is left to `check_older`.
         """
         old = self._high_water.result(number := epoch_entries.epoch.number)
-        if (
-            recalled
-            and old
-            and number < len(self._join.entries_by_epoch) - UPHELD_AT_ONCE
-            and self._is_settled(old)
-        ):
+        if old and number < len(self._join.entries_by_epoch) - UPHELD_AT_ONCE and self._is_settled(old):
             new = old
             self._unchecked.append(number)
         else:
             new = self._result(epoch_entries, old)
-            if not self._finals.may_show(new, old) and recalled and new.state == "final":
+            if not self._saver.may_show(new, old) and new.state == "final":
                 new = replace(new, state="closed")
         self._high_water.raise_result(replace(new, version=self._next()))
         for page in self._due.pop(number, ()):
@@ -335,7 +333,7 @@ class Publisher:
     def _raise_result(self, epoch_entries: EpochEntries, *, is_current: bool) -> None:
         old = self._high_water.result(epoch_entries.epoch.number)
         new = self._result(epoch_entries, old)
-        if not self._finals.may_show(new, old):
+        if not self._saver.may_show(new, old):
             if old and old.indexing.version != new.indexing.version:
                 new = self._result(epoch_entries, old, changes_over=False)
             new = replace(new, state="closed")

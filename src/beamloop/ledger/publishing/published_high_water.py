@@ -5,8 +5,8 @@ matters when records were lost beyond the promise, and when the store steps back
 so the larger count is still a true one. Only a dispute takes a hit back, so `hits + disputed` never falls.
 """
 
-import math
-from collections.abc import Callable, Iterable, Mapping
+import asyncio
+from collections.abc import Callable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ from beamloop.storage.batchset import BatchSet
 
 PROGRESS_KEY = "ledger/progress"
 _BEFORE_ALL = Place(-1, 0)
+KEYS_AT_ONCE = 40  # Looking them up in the log takes about two milliseconds.
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -39,8 +40,6 @@ class Progress(msgspec.Struct, frozen=True):
     term: int = 0  # Of the ledger that wrote it.
     strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no epoch.
     shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
-    # For so long ledgers have published since the last copy: see `ResultSaver`. Tenures may be shorter than that.
-    uncopied_s: float = math.inf
     pixels_expired: Place = _BEFORE_ALL
 
 
@@ -131,7 +130,7 @@ def _counts_above(new: Result, old: Result) -> Result:
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
 
-def _is_further(result: Result, other: Result) -> bool:
+def is_further(result: Result, other: Result) -> bool:
     """Whether `other` would be a step back from `result`.
 
     Versions do not tell. A deposed ledger goes on numbering results that it never publishes, beside its successor's.
@@ -175,7 +174,7 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
 
 
 def merged(key: str, known: bytes | None, heard: bytes) -> bytes:
-    """The one rule for two values of a key, whether they come from the store, the log or another ledger.
+    """The one rule for two values of a key, whether they come from the store or from the log.
 
     A result is kept byte for byte, since it may have fields of a later build.
     """
@@ -183,14 +182,14 @@ def merged(key: str, known: bytes | None, heard: bytes) -> bytes:
         return heard
     if key.startswith(RESULTS_PREFIX):
         new, old = decode_result(heard), decode_result(known)
-        return heard if new.version > old.version or _is_further(new, old) else known
+        return heard if new.version > old.version or is_further(new, old) else known
     return msgspec.msgpack.encode(windows_above(decode_windows(heard), decode_windows(known)))
 
 
 class PublishedHighWater:
     def __init__(self) -> None:
         self.values: dict[str, bytes] = {}  # Results and windows by key, unless `old_value` has as much.
-        self.old_value: Callable[[str], bytes | None] = lambda key: None  # See `OldResults`.
+        self.old_value: Callable[[str], bytes | None] = lambda key: None  # See `ResultLog`.
         self._in_store: set[str] = set()  # The keys that the store may hold.
         self.unwritten: dict[str, None] = {}  # Keys for which the store may hold less.
         self.progress = Progress(BatchSet(), _BEFORE_ALL)
@@ -220,14 +219,8 @@ class PublishedHighWater:
             self.unwritten = dict.fromkeys(behind)
 
     def restore(self, entries: Mapping[str, bytes]) -> None:
-        """Take in what was once published, and what the store may have lost."""
-        before = {key: self.values.get(key) for key in entries}
-        self.hear(Update(dict(entries), whole=False))
-        self.unwritten |= {key: None for key in entries if self.values.get(key) != before[key]}
-
-    def entries(self) -> dict[str, bytes]:
-        """As another ledger can `hear` them."""
-        return self.values | {PROGRESS_KEY: msgspec.msgpack.encode(self.progress)}
+        """Take in what the log has, and what the store may have lost."""
+        self.unwritten |= {key: None for key, value in entries.items() if self._take(key, value)}
 
     def value(self, key: str) -> bytes | None:
         return self.values.get(key) or self.old_value(key)
@@ -245,13 +238,18 @@ class PublishedHighWater:
         if windows and self._take(key := windows_key(epoch, page), msgspec.msgpack.encode(windows)):
             self.unwritten[key] = None
 
-    def note_old(self, keys: Iterable[str], version: int) -> None:
-        """`old_value` has news of these keys, and results up to this version."""
-        self.version = max(self.version, version)
-        for key in [key for key in keys if key in self.values]:
-            if (old := self.old_value(key)) and merged(key, old, self.values[key]) == old:
+    async def forget_old(self, may_leave: Callable[[str], bool]) -> None:
+        """Drop those of these keys of which `old_value` has as much."""
+        for place, key in enumerate([key for key in self.values if may_leave(key)], 1):
+            if place % KEYS_AT_ONCE == 0:
+                await asyncio.sleep(0)
+            value, old = self.values.get(key), self.old_value(key)
+            if value and old and may_leave(key) and merged(key, old, value) == old:
                 del self.values[key]
                 self.unwritten.pop(key, None)
+
+    def has_left_the_store(self, key: str) -> bool:
+        return key not in self._in_store and key not in self.unwritten
 
     def obsolete(self) -> list[str]:
         """The keys that the store need hold no longer."""

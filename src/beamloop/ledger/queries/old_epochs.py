@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from beamloop.errors import Refused
-from beamloop.ledger.publishing.old_results import Entries, OldResults
+from beamloop.ledger.publishing.result_log import Entries, ResultLog
 from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import (
     BegunAtQuery,
@@ -20,7 +20,7 @@ MOST_EPOCHS, MOST_BYTES = 400, 1 << 20  # In one answer, unless its first epoch 
 EPOCHS_AT_ONCE = 20  # About two milliseconds.
 
 
-def answer_on_old_epochs(router: Router, old: OldResults, active: Callable[[], bool]) -> None:
+def answer_on_old_epochs(router: Router, old: ResultLog, active: Callable[[], bool]) -> None:
     """Only the active ledger is sure to have read every record of old results."""
 
     def require_active() -> None:

@@ -10,19 +10,20 @@ import heapq
 import logging
 import math
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from functools import partial
 from itertools import accumulate
 
 import numpy as np
 
-from beamloop.config.cluster import Cluster
+from beamloop.config.cluster import Cluster, Node
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.expiry_record import read_own
 from beamloop.ledger.counting.page_cache import SAVE_AT_BYTES
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing import reindexing
@@ -33,7 +34,7 @@ from beamloop.ledger.publishing.published_high_water import (
     PublishedHighWater,
     progress_in,
 )
-from beamloop.ledger.recovery import final_results, saved_results
+from beamloop.ledger.publishing.result_log import Commit, ResultRecord, fits
 from beamloop.ledger.recovery.batch_merge import Merge, Reading
 from beamloop.ledger.recovery.held_results import shortfall_of
 from beamloop.ledger.recovery.stale_windows import StaleWindows
@@ -90,11 +91,7 @@ class CatchUp:
         self._read_to = -math.inf  # And all before this one.
         self._news: StaleWindows | None = None  # If it is known what the store's results held at the start.
         self._batches_at_first = 0
-        self._final_records = final_results.FinalRecords(ledger_state.join.store)
-        ledger_state.listeners.append(self._final_records.note)
-        self._recalled = (
-            False  # The store was lost, and the high-water mark has the saved copy of its results instead.
-        )
+        self._is_store_lost = False  # Then the log's results stand in for the store's.
 
     @property
     def reading(self) -> bool:
@@ -123,13 +120,13 @@ class CatchUp:
         progress = progress_in(entries := await _scan(store, PROGRESS_KEY, RESULTS_PREFIX, epoch_map.PREFIX))
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
         self._ledger_state.apply_map(self._ledger_state.map.apply(dict(charted), None))
+        newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
+        current = decode_result(entries[newest]) if newest else None
         if self._join.entries_by_epoch and progress is None:
-            entries = await saved_results.recall(
-                self._host, list(self._following.nodes.values()), once, self._ledger_state.map
-            )
-            progress, self._recalled = progress_in(entries), bool(entries)
-            self.in_doubt = self._recalled
-            self._high_water.restore({key: it for key, it in entries.items() if key != PROGRESS_KEY})
+            nodes = list(self._following.nodes.values())
+            if commit := await last_saved_commit(self._host, nodes, once, self._ledger_state.map):
+                progress, current = commit.progress, commit.current
+                self.in_doubt = self._is_store_lost = True
         published = progress.counted if progress else BatchSet()
         if not self._join.entries_by_epoch or not (deferred := (published | twice) - accepted):
             return
@@ -139,44 +136,20 @@ class CatchUp:
         self._join.unread = set(self._join.entries_by_epoch.recent)
         self._ledger_state.judge.withhold()
         self._position = _Positions.of_epochs(self._join)
-        newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
-        if newest and progress and progress.shown and accepted <= published:
-            self._news = StaleWindows(self._join.entries_by_epoch, published, decode_result(entries[newest]))
+        if current and progress and progress.shown and accepted <= published:
+            self._news = StaleWindows(self._join.entries_by_epoch, published, current)
             self._ledger_state.on_take = self._news.note
         self._ledger_state.on_fold = self._finish_epochs
 
-    def saver(self) -> saved_results.ResultSaver:
-        """What the latest copy lacks then lies within the tail, which is read first anyway."""
-        uncopied_s = self._high_water.progress.uncopied_s
-        return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES, uncopied_s)
-
-    def final_results(self) -> final_results.FinalResults:
-        return final_results.FinalResults(self._ledger_state.reports, self._high_water, self._edge_log)
-
-    async def recall_final_results(self) -> set[int]:
-        """For a store that may have lost some. Call it once `covers_forgotten`. See `final_results.recall`."""
-        ledger_state, down = self._ledger_state, self._following.down()
-        if all(epoch_entries.epoch.end_frame is None for epoch_entries in ledger_state.join.entries_by_epoch):
-            return set()
-        held = ledger_state.reports.accepted | self._following.deferred
-        nodes = [node for name, node in self._following.nodes.items() if name not in down]
-        is_left_behind = partial(
-            reindexing.is_left_behind, epochs=ledger_state.map.epochs, reader=self._join.reader
-        )
-        return await final_results.recall(
-            self._host,
-            nodes,
-            held,
-            ledger_state.map,
-            self._high_water,
-            is_left_behind,
-            self._join.entries_by_epoch,
-            skipped=ledger_state.reports.accepted
-            - self._final_records.of(self._join.entries_by_epoch.recent),
-        )
+    async def recall_results(self) -> None:
+        """Give the high-water mark the results in the log, for a store that may have lost some."""
+        for place, number in enumerate(sorted(self._join.entries_by_epoch.recent), 1):
+            self._high_water.restore(self._ledger_state.result_log.entries(number))
+            if place % UNCHANGED_AT_ONCE == 0:
+                await asyncio.sleep(0)
 
     async def recount_superseded(self) -> AsyncIterator[Superseded]:
-        """The figures of epochs that are being indexed again, where `recall_final_results` may not have them all."""
+        """The figures of epochs that are being indexed again, where `recall_results` may not have them all."""
         with closing(RangeReader(self._host, list(self._following.nodes.values()))) as ranges:
             ranges.silent.update(self._following.down())
             for epoch_entries in self._join.entries_by_epoch.recent_from():
@@ -199,6 +172,8 @@ class CatchUp:
             async with asyncio.TaskGroup() as tasks:
                 news = tasks.create_task(self._keep_reading_news(callers))
                 await self._read(callers, lambda: of_kind(self._following.deferred, Kind.CONTROL_LOG))
+                if self._is_store_lost:
+                    await self.recall_results()
                 await self._read(callers, self._following.deferred.copy, backwards=True)
                 await self._read(callers, self._following.deferred.copy, forwards=True)
                 news.cancel()
@@ -220,14 +195,13 @@ class CatchUp:
         """Whether `held_results` reaches whatever was published after the commit that wrote `stored`.
 
         Such a result rested on the stored one's batches and some others. So it is enough to have counted all of the
-        others, and every window that they touch. The results that became final since are saved, unless an earlier
-        release showed them in a short history.
+        others, and every window that they touch. The results that became final since are in the log.
         """
         if not self.reading:
             return True
         if (news := self._news) is None or len(news.stored) < LEAST_BATCHES:
             return False
-        if not (self._recalled or (stored and news.stored <= stored.counted)):
+        if not (self._is_store_lost or (stored and news.stored <= stored.counted)):
             return False
         return not self._needed_first(news) and news.is_read
 
@@ -393,6 +367,21 @@ class CatchUp:
             if epoch_entries.totals["usable"]:
                 break
         return True
+
+
+async def last_saved_commit(
+    host: Host, nodes: Iterable[Node], held: BatchSet, known: epoch_map.EpochMap
+) -> Commit | None:
+    """The fullest one whose results the log has, and that rests only on these batches and this map.
+
+    After a recovery from the archive, the log may tell of frames and epochs that are gone.
+    """
+    best = None
+    async for records in read_own(host, nodes):
+        record = ResultRecord.read(records)
+        if record and (commit := record.covers) and record.counted <= held and fits(commit.current, known):
+            best = max(best or commit, commit, key=lambda each: len(each.progress.counted))
+    return best
 
 
 async def _scan(store: Store, *prefixes: str) -> dict[str, bytes]:

@@ -25,8 +25,7 @@ from beamloop.ledger.counting.page_cache import (
     type_of,
 )
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.publishing import old_results
-from beamloop.ledger.publishing.published import epoch_of, result_key
+from beamloop.ledger.publishing.published import result_key
 from beamloop.ledger.publishing.published_high_water import Progress, PublishedHighWater
 from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
 from beamloop.model.records import BatchId, Table
@@ -47,7 +46,7 @@ PAGES_A_LOAD = 16
 SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
 
 EPOCHS_PUT_AWAY_AT_ONCE = 5  # A few milliseconds.
-FORMAT = 5  # Raise it when anything in the epoch store changes its meaning. The logs are then read again.
+FORMAT = 6  # Raise it when anything in the epoch store changes its meaning. The logs are then read again.
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -211,20 +210,16 @@ class Checkpointer:
 
         So a ledger that takes over need look only at the recent ones.
         """
-        ledger_state, join = self._ledger_state, self._ledger_state.join
-        # A result may have been heard before the map had its epoch.
-        old = ledger_state.old_results
-        self._high_water.note_old([key for key in self._high_water.values if epoch_of(key) in old], 0)
-        end = len(join.entries_by_epoch) - old_results.RECENT_EPOCHS
-        numbers = [
-            n for n in sorted(join.entries_by_epoch.recent) if n < end and n in ledger_state.old_results
-        ]
+        ledger_state, join, high_water = self._ledger_state, self._ledger_state.join, self._high_water
+        saved = ledger_state.result_log
+        await high_water.forget_old(high_water.has_left_the_store)
+        numbers = list(filter(saved.is_old, sorted(join.entries_by_epoch.recent)))
         for first in range(0, len(numbers), EPOCHS_PUT_AWAY_AT_ONCE):
             await asyncio.sleep(0)
             for number in numbers[first : first + EPOCHS_PUT_AWAY_AT_ONCE]:
                 if number in ledger_state.unsaved or result_key(number) in self._high_water.values:
                     continue
-                result = ledger_state.old_results.result(number)
+                result = saved.result(number)
                 is_over = result and join.is_at_rest(number) and self._says_all(result)
                 if result and is_over and ledger_state.judge.put_away(result):
                     join.entries_by_epoch.put_away(number)

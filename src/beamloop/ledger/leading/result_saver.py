@@ -1,0 +1,243 @@
+"""Saves in the two-copy log whatever the published results have, and the log lacks. See `result_log`.
+
+It does so every 30 s, which bounds what a ledger must count again after the control store has lost commits.
+
+Counting again does not give a final result back: a call stands on less evidence than it takes to make it. Nor does it
+give an earlier indexing version's figures. So a result is saved *before* it is shown as final, or under a new version.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from itertools import count, islice, takewhile
+from typing import NoReturn
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.members import OLD_EPOCHS_FORMAT
+from beamloop.control.store import Writes
+from beamloop.errors import Unreachable
+from beamloop.ledger.counting.expiry_record import own_records
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.publishing import result_log
+from beamloop.ledger.publishing.published import (
+    HEAD_KEY,
+    decode_head,
+    decode_result,
+    epoch_of,
+    result_key,
+    windows_key,
+)
+from beamloop.ledger.publishing.published_high_water import (
+    PROGRESS_KEY,
+    PublishedHighWater,
+    is_further,
+    progress_in,
+)
+from beamloop.ledger.publishing.result_log import Commit, Entries, ResultRecord
+from beamloop.ledger.recovery import catch_up
+from beamloop.ledger.upkeep.loss_rescan import of_kind
+from beamloop.model.records import Kind
+from beamloop.model.results import Result
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
+from beamloop.verdicts.ratios import STANDARDS
+
+COPY_EVERY_S = 30.0  # A ledger that counts again reads the last 90 s first in any case.
+SAVE_EVERY_S = (
+    0.25  # Unless a record is full. Restoring the control store reads every record, so they are few.
+)
+RESULTS_A_RECORD = 20  # Of those that wait to be shown.
+TRIM_EVERY_S, LEAST_EPOCHS = 1.0, 50  # Once so many old epochs are in the control store, they do not wait.
+RECORD_BYTES = 256 << 10
+EPOCHS_AT_ONCE = 20  # Comparing so many with the log takes about two milliseconds.
+COUNTED_WITHIN_S, LOOK_EVERY_S = 3.0, 0.005
+
+
+class ResultSaver:
+    def __init__(
+        self, host: Host, ledger_state: LedgerState, high_water: PublishedHighWater, edge_log: LogClient
+    ) -> None:
+        self._host, self._high_water, self._edge_log = host, high_water, edge_log
+        self._log, self._reports = ledger_state.result_log, ledger_state.reports
+        self._due: dict[int, Result] = {}  # By epoch.
+        self._asked = asyncio.Event()
+        self._commit: Writes | None = None  # The latest of this tenure.
+        self._covered = BatchSet()  # The frames and outcomes behind the latest copy.
+
+    def may_show(self, new: Result, old: Result | None) -> bool:
+        """`old` is published. If `new` may not be yet, `run` saves it.
+
+        A call that changes later, through news of the other epoch, is saved without being held back. Counting again
+        at that moment would make it again. So is the result that an epoch keeps while it is indexed again.
+        """
+        if new.state == "final":
+            same = [each for each in (self._log.result(new.epoch), old) if each and _rank(each) == _rank(new)]
+            may, is_due = bool(same), not same or _calls(same[0]) != _calls(new)
+        else:
+            may = new.indexing.version <= (old.indexing.version if old else 0)
+            if not may and (saved := self._log.result(new.epoch)):
+                may = new.indexing.version <= saved.indexing.version
+            is_superseded = (
+                old and old.state != "final" and new.indexing.next_version != old.indexing.next_version
+            )
+            is_due = not may or bool(is_superseded)
+        if is_due:
+            self._ask(replace(new, version=self._high_water.version + 1))
+        return may
+
+    def note_windows(self, result: Result) -> None:
+        """The high-water mark has all windows of this result. They change over to a new version only after it."""
+        if (number := result.epoch) not in self._due:
+            saved = self._log.result(number)
+            if saved and _rank(saved) == _rank(result) and self._unsaved_windows(number):
+                self._ask(result)
+
+    def note_commit(self, writes: Writes) -> None:
+        self._commit = writes
+
+    def is_due(self, number: int) -> bool:
+        return number in self._due
+
+    async def run(self, on_saved: Callable[[list[Result]], None], is_due: Callable[[int], bool]) -> None:
+        """For one tenure. An epoch that `is_due` to be published again stays in the control store for now."""
+        self._commit, turn = None, asyncio.Lock()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_saving_due(turn, on_saved))
+            tasks.create_task(self._keep_copying(turn, is_due))
+
+    def _ask(self, result: Result) -> None:
+        self._due[result.epoch] = result
+        self._asked.set()
+
+    async def _keep_saving_due(
+        self, turn: asyncio.Lock, on_saved: Callable[[list[Result]], None]
+    ) -> NoReturn:
+        while True:
+            while not self._due:
+                self._asked.clear()
+                await self._asked.wait()
+            with suppress(Unreachable, TimeoutError):
+                async with turn:
+                    await self._save_due(results := list(islice(self._due.values(), RESULTS_A_RECORD)))
+                for result in results:
+                    del self._due[result.epoch]
+                on_saved(results)
+                if len(self._due) >= RESULTS_A_RECORD:
+                    continue
+            await asyncio.sleep(SAVE_EVERY_S)
+
+    async def _save_due(self, results: list[Result]) -> None:
+        await self._save([(msgspec.msgpack.encode(it), self._unsaved_windows(it.epoch)) for it in results])
+
+    async def _keep_copying(self, turn: asyncio.Lock, is_due: Callable[[int], bool]) -> NoReturn:
+        """The first copy of all results comes early, since tenures may be short."""
+        high_water, members = self._high_water, self._host.membership.members
+        all_due_at = self._host.now() + COPY_EVERY_S / 10
+        while True:
+            await asyncio.sleep(TRIM_EVERY_S)
+            may_trim = members.known.stored_format >= OLD_EPOCHS_FORMAT
+            old_before = max(high_water.newest_epoch + 1 - result_log.RECENT_EPOCHS, 0) if may_trim else 0
+            old = {n for n in map(epoch_of, high_water.values) if n < old_before and not is_due(n)}
+            with suppress(Unreachable, TimeoutError):
+                if self._host.now() >= all_due_at and (counted := self._uncopied()):
+                    commit = await self._whole_commit()
+                    await self._copy(turn, set(map(epoch_of, high_water.values)), old_before, commit)
+                    all_due_at = self._host.now() + COPY_EVERY_S
+                    self._covered = counted if commit else self._covered
+                elif len(old) >= LEAST_EPOCHS:
+                    await self._copy(turn, old, old_before, None)
+                else:
+                    continue
+                await high_water.forget_old(lambda key: not is_due(epoch_of(key)))
+
+    def _uncopied(self) -> BatchSet | None:
+        """The frames and outcomes that are counted, if a copy is of use. A short history is counted again at once."""
+        counted = self._reports.counted()
+        frames_and_outcomes = counted - of_kind(counted, Kind.CONTROL_LOG)
+        is_of_use = len(counted) >= catch_up.LEAST_BATCHES and frames_and_outcomes != self._covered
+        return frames_and_outcomes if is_of_use else None
+
+    async def _whole_commit(self) -> Commit | None:
+        """One whose results hold all that was counted, if that comes soon. A ledger with a backlog makes none."""
+        for _ in range(100):
+            if (writes := self._commit) and (head := writes[HEAD_KEY]):
+                progress = progress_in({PROGRESS_KEY: writes[PROGRESS_KEY] or b""})
+                if progress and progress.shown:
+                    return Commit(progress, decode_head(head).current)
+            await asyncio.sleep(COPY_EVERY_S / 600)
+        return None
+
+    async def _copy(
+        self, turn: asyncio.Lock, numbers: set[int], old_before: int, covers: Commit | None
+    ) -> None:
+        left = sorted(numbers, reverse=True)
+        while left:
+            async with turn:
+                epochs, size_bytes = list[tuple[bytes, Entries]](), 0
+                while left and size_bytes < RECORD_BYTES:
+                    if len(left) % EPOCHS_AT_ONCE == 0:
+                        await asyncio.sleep(0)
+                    if unsaved := self._unsaved(left.pop()):
+                        epochs.append(unsaved)
+                        size_bytes += len(unsaved[0]) + sum(map(len, unsaved[1].values()))
+                if left:
+                    await self._save(epochs, min(left[-1], old_before))
+                elif epochs or covers or old_before > self._log.old_before:
+                    await self._save(epochs, old_before, covers)
+
+    def _unsaved(self, number: int) -> tuple[bytes, Entries] | None:
+        """An epoch's result, with the pages that the log lacks. None if the log lacks nothing."""
+        if not (result := self._high_water.value(key := result_key(number))):
+            return None
+        saved, windows = self._log.entries(number).get(key), self._unsaved_windows(number)
+        # A result that waits to be shown must not be replaced by the one that is shown meanwhile.
+        if number in self._due:
+            result = msgspec.msgpack.encode(self._due[number])
+        elif saved and saved != result and is_further(decode_result(saved), decode_result(result)):
+            result = saved
+        return (result, windows) if windows or result != saved else None
+
+    def _unsaved_windows(self, number: int) -> Entries:
+        saved, keys = self._log.entries(number), (windows_key(number, page) for page in count())
+        pages = takewhile(lambda pair: pair[1], ((key, self._high_water.value(key) or b"") for key in keys))
+        return {key: page for key, page in pages if saved.get(key) != page}
+
+    async def _save(
+        self, epochs: list[tuple[bytes, Entries]], old_before: int = 0, covers: Commit | None = None
+    ) -> None:
+        """Returns once this ledger has read them back, as every other one will."""
+        results = [msgspec.Raw(result) for result, _ in epochs]
+        *first, last = _in_pieces({key: page for _, pages in epochs for key, page in pages.items()})
+        for windows in (*first, last):
+            record = ResultRecord(results, self._reports.counted(), windows)
+            if windows is last:
+                record = replace(record, old_before=old_before, covers=covers)
+            batch = await self._edge_log.save(own_records(record))
+            async with asyncio.timeout(COUNTED_WITHIN_S):
+                while batch not in self._reports.accepted:
+                    await asyncio.sleep(LOOK_EVERY_S)
+
+
+def _in_pieces(entries: Entries) -> Iterator[Entries]:
+    piece, size_bytes = Entries(), 0
+    for key, value in entries.items():
+        if size_bytes >= RECORD_BYTES:
+            yield piece
+            piece, size_bytes = {}, 0
+        piece[key], size_bytes = value, size_bytes + len(value)
+    yield piece
+
+
+def _rank(result: Result) -> tuple[int, ...]:
+    """Of two results of one epoch, the later never has the lower."""
+    counts = result.edge.coverage.included, result.edge.disputed, result.edge.hits, result.remote.hits_refined
+    return result.indexing.version, *counts, result.state == "final"
+
+
+def _calls(result: Result) -> list[object]:
+    verdicts = result.verdict, *(tag.verdict for tag in result.tags)
+    calls = [(it.against, it.indexing_versions, *(it[metric] for metric in STANDARDS)) for it in verdicts]
+    return [*calls, result.edge.pixels]  # Pixels too may arrive, or be lost, after a result is final.
