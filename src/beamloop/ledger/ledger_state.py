@@ -72,6 +72,7 @@ class LedgerState:
         self.batches_taken = 0
         self.folds_briefly = False  # It publishes, or must be able to take over at once.
         self._host = host
+        self._fault: Exception | None = None
         self._window_s = cluster.detector.resend_window_s
 
     def restore(self, progress: Progress) -> None:
@@ -105,7 +106,17 @@ class LedgerState:
         yield from (epochs[number] for number in numbers if number not in unchanged)
 
     def fold(self) -> None:
+        """A fold that has failed may have done half of its work. So every later one fails too, whoever caught it."""
         self.join.store.require_sound()
+        if self._fault:
+            raise self._fault
+        try:
+            self._fold()
+        except Exception as error:
+            self._fault = error
+            raise
+
+    def _fold(self) -> None:
         self.backlog.saved_after()
         self.folded_at = self._host.now()
         if self.on_fold:

@@ -9,13 +9,12 @@ import asyncio
 import gc
 import logging
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing, nullcontext, suppress
-from functools import cache, partial
+from functools import cache
 from typing import NoReturn
 
 import msgspec
 import numpy as np
 
-from beamloop.advice.answering import answer
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
@@ -24,13 +23,12 @@ from beamloop.control.lease import Holder, lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
-from beamloop.ledger.advisor import Advisor
 from beamloop.ledger.commissioned_knobs import CommissionedKnobs
-from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.counting import lane_watch
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier, reader_for
+from beamloop.ledger.features import Features
 from beamloop.ledger.indexing.dispatch import Dispatcher
 from beamloop.ledger.indexing.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
 from beamloop.ledger.indexing.indexing_watch import IndexingWatch, unavailable_alarm
@@ -42,12 +40,6 @@ from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
-from beamloop.ledger.quality.service import QualityService
-from beamloop.ledger.queries.glimpses import Glimpses
-from beamloop.ledger.queries.live_frames import LiveFrames
-from beamloop.ledger.queries.old_epochs import answer_on_old_epochs
-from beamloop.ledger.queries.query_server import QueryServer
-from beamloop.ledger.queries.summary import data_set_so_far
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
 from beamloop.ledger.recovery.checkpointer import FORMAT, Checkpointer, Overtaken
@@ -57,9 +49,7 @@ from beamloop.ledger.upkeep.losses import watch_for_losses
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
-from beamloop.model.results import Advice
 from beamloop.model.tags import Tagging
-from beamloop.net.background import Background
 from beamloop.net.calls import Router
 from beamloop.net.centre_reports import CentreReports
 from beamloop.net.epoch_store import EpochStore
@@ -82,7 +72,6 @@ ACCEPT_SINGLE_COPY_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
 WATCH_INDEXING_EVERY_S = 0.5
 REST_EVERY_S = 0.5
-PREPARE_EVERY_S = 2.0
 
 
 async def run(
@@ -182,15 +171,17 @@ class Ledger:
         ledger_state.join.columns.of(_conflicts)
         self._survey = LossRescan(host, cluster.nodes("edge"), ledger_state)
         self._keeper = Checkpointer(host, lending, ledger_state, high_water)
-        self._quality = QualityService(host, cluster, ledger_state, lambda: tenure.active)
+        review, hits = ledger_state.judge.hutch, StoredHits(ledger_state.join, edge_log)
+        self._hutch = HutchIndexing(host, review, hits, open_engine) if review else None
+        self._router = Router()
+        self._features = Features(
+            host, cluster, self._router, ledger_state, edge_log, self._hutch, lambda: tenure.active
+        )
         self._dispatcher = Dispatcher(
             host,
             ledger_state.judge.review,
             StoredHits(ledger_state.join, edge_log),
-            self._quality.awaited_epochs,
-        )
-        self._hutch = ledger_state.judge.hutch and HutchIndexing(
-            host, ledger_state.judge.hutch, StoredHits(ledger_state.join, edge_log), open_engine
+            self._features.quality.awaited_epochs,
         )
         self._rivals = LedgerPeers(host, _others(cluster, node), ledger_state.following.nodes, self._fitness)
         self._history = CatchUp(host, cluster, ledger_state, edge_log, high_water)
@@ -207,28 +198,15 @@ class Ledger:
             self._dispatcher,
             edge_log,
         )
-        self._query_server = QueryServer(ledger_state, edge_log, lambda: tenure.active)
-        self._glimpses = Glimpses(host, cluster, ledger_state, self._hutch.try_hits if self._hutch else None)
-        self._live = LiveFrames(host, cluster, ledger_state, self._glimpses.last_second)
-        ledger_state.listeners += [self._glimpses.note, self._live.note]
-        self._completeness = CompletenessService(
-            host, cluster, ledger_state, edge_log, lambda: tenure.active, self._quality.is_wanted
-        )
         self._indexing = IndexingWatch()
         self._paths = LargePacketWatch(host, node, [it for it in cluster.node if it.role not in REMOTE_ROLES])
         self._ready = False  # It has caught up with the edge logs at some time.
 
     async def run(self, *, advises: bool = False) -> None:
-        host, ledger_state, router = self._host, self._ledger_state, Router()
+        host, ledger_state, router = self._host, self._ledger_state, self._router
         answer_health(router, self._health)
         hear_members(router, host)
         CentreReports(host).register(router)
-        self._query_server.register(router)
-        answer_on_old_epochs(router, ledger_state.result_log, lambda: self._tenure.active)
-        self._glimpses.register(router)
-        self._live.register(router)
-        self._completeness.register(router)
-        self._quality.register(router)
         self._keeper.register(router)
         self._rivals.register(router)
         router.session(OfferSlots, self._dispatcher.serve)
@@ -240,7 +218,7 @@ class Ledger:
             await self._commissioned.restore()
             await self._keeper.restore(self._edge_log)
             edges = list(ledger_state.following.nodes.values())
-            glimpsing = tasks.create_task(self._glimpses.follow_meanwhile(edges, self._edge_log))
+            glimpsing = tasks.create_task(self._features.glimpses.follow_meanwhile(edges, self._edge_log))
             await self._history.plan(self._store)
             glimpsing.cancel()
             for work in (
@@ -261,16 +239,13 @@ class Ledger:
                 self._keep_watching_lanes(),
                 self._paths.run(),
                 self._keep_samples_few(),
-                self._keep_prepared(),
-                self._completeness.run(),
+                self._features.run(advises=advises),
             ):
                 tasks.create_task(work)
             if self._hutch:
                 tasks.create_task(
                     self._hutch.run(lambda: self._ready and ledger_state.map.heard_at is not None)
                 )
-            if advises:
-                tasks.create_task(self._keep_advising())
             while not ledger_state.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = ledger_state.folds_briefly = True
@@ -279,20 +254,6 @@ class Ledger:
 
     async def _is_failing(self, holder: Holder) -> bool:
         return await self._rivals.is_cut_off(holder) or await self._tenure.watch.is_failing(holder)
-
-    async def _keep_advising(self) -> None:
-        ledger_state = self._ledger_state
-
-        def give(advice: Advice) -> None:
-            ledger_state.advice.give(advice)
-            ledger_state.join.touch(advice.epoch)
-
-        ledger_state.advice.is_expected = True
-        async with Background(only_idle=True) as background:
-            backlog, analyse = StoredHits(ledger_state.join, self._edge_log), partial(background.run, answer)
-            await Advisor(self._host, ledger_state.join, backlog, analyse).run(
-                lambda: self._tenure.active, give
-            )
 
     async def _keep_folding(self) -> NoReturn:
         """Each commit folds too, so this only fills the gaps."""
@@ -348,16 +309,6 @@ class Ledger:
         while True:
             await asyncio.sleep(REST_EVERY_S)
             self._ledger_state.judge.rest_and_wake(self._dispatcher.stuck_epochs)
-
-    async def _keep_prepared(self) -> NoReturn:
-        """Read each epoch of a long shift as it goes by, so that no takeover or first viewer has to read them all."""
-        join, judge = self._ledger_state.join, self._ledger_state.judge
-        while True:
-            await asyncio.sleep(PREPARE_EVERY_S)
-            if len(join.entries_by_epoch) > result_log.RECENT_EPOCHS and not join.unread:
-                self._ledger_state.fold()
-                data_set_so_far(join.entries_by_epoch[-1], join, judge, self._ledger_state.instrument)
-                await judge.best.prepare(join.entries_by_epoch[-1])
 
     def _frames_to_beat(self, counted: int) -> int | None:
         """What another ledger's checkpoint must hold for this one to start again from it. None if it is up to date."""
@@ -417,4 +368,4 @@ class Ledger:
         if self._hutch:
             gauges |= {"hutch_hits_total": self._hutch.hits, "hutch_hit_cost_s": self._hutch.cost_s}
         raised = tuple(str(alarm) for alarm in alarms if alarm)
-        return Health(self._ready, self._tenure.active, gauges | dispatch, raised)
+        return Health(self._ready, self._tenure.active, gauges | dispatch | self._features.gauges(), raised)

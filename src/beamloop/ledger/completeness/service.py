@@ -22,12 +22,12 @@ from beamloop.ledger.completeness.queries import TOO_MANY_QUESTIONS, Completenes
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.data_set_index import DataSet, data_set_of
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.queries.guard import guarded
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.ledger.queries.summary import beam_time_needed_s, indexed_and_expected
 from beamloop.model.completeness import LEAST_AT_A_DISTANCE, Aim, Completeness, Prediction, State
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Interval
-from beamloop.net.calls import Answer, Done, Router
+from beamloop.net.calls import Answer, Done
 from beamloop.net.host import Host
 from beamloop.refine import predicting
 from beamloop.storage.client import LogClient
@@ -96,11 +96,11 @@ class CompletenessService:
         self._asked = asyncio.Event()
         self._centre_heard_at = host.now()
 
-    def register(self, router: Router) -> None:
-        router.call(CompletenessQuery, guarded(self._answer))
-        router.call(predicting.AskPredictionJob, self._offer)
-        router.call(predicting.AskJobPiece, self._piece)
-        router.call(predicting.Predicted, self._take)
+    def register(self, viewers: SpareTime, centre: SpareTime) -> None:
+        viewers.call(CompletenessQuery, self._answer)
+        centre.call(predicting.AskPredictionJob, self._offer)
+        centre.call(predicting.AskJobPiece, self._piece)
+        centre.call(predicting.Predicted, self._take)
 
     async def _answer(self, query: CompletenessQuery, _: memoryview) -> CompletenessAnswer:
         join, aim, now = self._ledger_state.join, query.aim, self._host.now()

@@ -18,10 +18,10 @@ from beamloop.ledger.data_set_index import (
 )
 from beamloop.ledger.data_sets import are_kept, indexing_digest, mergeable_by_slice
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.queries.guard import guarded
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.model.quality import ANCHOR_FRAMES
 from beamloop.model.records import Status, Table
-from beamloop.net.calls import Answer, Done, Router
+from beamloop.net.calls import Answer, Done
 from beamloop.refine.quality import protocol
 
 
@@ -60,11 +60,11 @@ class Listing:
         """`epoch_entries` gives an epoch's entries, or raises `Refused`."""
         self._ledger_state, self._epoch_entries = ledger_state, epoch_entries
 
-    def register(self, router: Router) -> None:
-        router.call(protocol.AskEpochRows, guarded(self._rows))
-        router.call(protocol.AskEpochWindows, guarded(self._windows))
-        router.call(protocol.AskEpochLayout, guarded(self._layout))
-        router.call(protocol.AskIndexedFrames, guarded(self._frames))
+    def register(self, centre: SpareTime) -> None:
+        centre.call(protocol.AskEpochRows, self._rows)
+        centre.call(protocol.AskEpochWindows, self._windows)
+        centre.call(protocol.AskEpochLayout, self._layout)
+        centre.call(protocol.AskIndexedFrames, self._frames)
 
     def data_set(self, epoch: int) -> DataSet:
         return data_set_of(self._epoch_entries(epoch), self._ledger_state.join, self._ledger_state.instrument)

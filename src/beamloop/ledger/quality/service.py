@@ -18,10 +18,10 @@ from beamloop.ledger.data_set_index import DataSet, keep_columns
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.quality.listing import Listing, rows_of, tags_of
 from beamloop.ledger.quality.queries import NO_ARCHIVE, QualityAnswer, QualityQuery
-from beamloop.ledger.queries.guard import guarded
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.model.quality import MergeReport, MergeState
 from beamloop.model.records import Table
-from beamloop.net.calls import Answer, Done, Router
+from beamloop.net.calls import Answer, Done
 from beamloop.net.host import Host
 from beamloop.refine.quality import protocol
 from beamloop.refine.quality.protocol import MAX_DATA_SETS, Extent, Figures, MergedFigures, Question
@@ -113,11 +113,11 @@ class QualityService:
         self._listing = Listing(ledger_state, self._epoch_entries)
         keep_columns(ledger_state.join, ledger_state.instrument)
 
-    def register(self, router: Router) -> None:
-        router.call(QualityQuery, guarded(self._answer))
-        router.call(protocol.AskDataSetPlans, guarded(self._plans))
-        router.call(MergedFigures, guarded(self._take))
-        self._listing.register(router)
+    def register(self, viewers: SpareTime, centre: SpareTime) -> None:
+        viewers.call(QualityQuery, self._answer)
+        centre.call(protocol.AskDataSetPlans, self._plans)
+        centre.call(MergedFigures, self._take)
+        self._listing.register(centre)
 
     def is_wanted(self) -> bool:
         """Whether brokers should ask for plans."""

@@ -22,13 +22,13 @@ from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.queries.detector_clock import DetectorClock
-from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.glimpse import Glimpse
 from beamloop.model.records import FRAME_KINDS, Records, RowFlag, Table
-from beamloop.net.calls import Caller, Router
+from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.refine.protocol import Hit, Hits
 from beamloop.storage.batch import Lot, select_rows
@@ -68,8 +68,8 @@ class Glimpses:
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
 
-    def register(self, router: Router) -> None:
-        router.call(GlimpseQuery, guarded(self._answer))
+    def register(self, viewers: SpareTime) -> None:
+        viewers.call(GlimpseQuery, self._answer)
 
     async def follow_meanwhile(self, edges: Sequence[Node], edge_log: LogClient) -> None:
         """Follow the new batches while a starting ledger waits for the store. Runs until cancelled."""

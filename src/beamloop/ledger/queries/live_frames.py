@@ -14,13 +14,12 @@ import numpy as np
 from beamloop.config.cluster import Cluster
 from beamloop.ledger.counting.frame_classifier import distance_of
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
-from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.live_words import diagnose
 from beamloop.ledger.queries.messages import LiveAnswer, LiveQuery, Scene, StoredFrame
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.model.epochs import Epoch
 from beamloop.model.live import LiveView, RecentFrames, RingHistory
 from beamloop.model.records import FRAME_KINDS, ROW, Kind, RowFlag, Table
-from beamloop.net.calls import Router
 from beamloop.net.host import Host
 from beamloop.science.lost_packets import INCOMPLETE
 from beamloop.science.reduction.frame_sample import is_sampled, sample_limit
@@ -65,8 +64,8 @@ class LiveFrames:
         self._asked_at = -math.inf
         self._turn = asyncio.Lock()
 
-    def register(self, router: Router) -> None:
-        router.call(LiveQuery, guarded(self._answer))
+    def register(self, viewers: SpareTime) -> None:
+        viewers.call(LiveQuery, self._answer)
 
     def note(self, lot: Lot) -> None:
         if self._host.now() > self._asked_at + WATCHED_FOR_S or lot.records.kind not in FRAME_KINDS:

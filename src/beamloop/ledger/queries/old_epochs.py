@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from beamloop.errors import Refused
 from beamloop.ledger.publishing.result_log import Entries, ResultLog
-from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import (
     BegunAtQuery,
     ChangedQuery,
@@ -14,13 +13,13 @@ from beamloop.ledger.queries.messages import (
     OldResultsQuery,
     TrialEpochsQuery,
 )
-from beamloop.net.calls import Router
+from beamloop.ledger.queries.spare_time import SpareTime
 
 MOST_EPOCHS, MOST_BYTES = 400, 1 << 20  # In one answer, unless its first epoch alone is larger.
 EPOCHS_AT_ONCE = 20  # About two milliseconds.
 
 
-def answer_on_old_epochs(router: Router, old: ResultLog, active: Callable[[], bool]) -> None:
+def answer_on_old_epochs(viewers: SpareTime, old: ResultLog, active: Callable[[], bool]) -> None:
     """Only the active ledger is sure to have read every record of old results."""
 
     def require_active() -> None:
@@ -49,7 +48,7 @@ def answer_on_old_epochs(router: Router, old: ResultLog, active: Callable[[], bo
         require_active()
         return EpochNumbers(old.of_trials_around(query.epochs))
 
-    router.call(OldResultsQuery, guarded(results))
-    router.call(ChangedQuery, guarded(changed))
-    router.call(BegunAtQuery, guarded(begun_at))
-    router.call(TrialEpochsQuery, guarded(of_trials))
+    viewers.call(OldResultsQuery, results)
+    viewers.call(ChangedQuery, changed)
+    viewers.call(BegunAtQuery, begun_at)
+    viewers.call(TrialEpochsQuery, of_trials)

@@ -16,7 +16,6 @@ from beamloop.ledger.counting.ranges import extend_ranges
 from beamloop.ledger.counting.rules import counts_as_hit, lacks_pixels
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.queries import answers
-from beamloop.ledger.queries.guard import guarded
 from beamloop.ledger.queries.messages import (
     MAX_RANGES,
     CompareAnswer,
@@ -36,12 +35,12 @@ from beamloop.ledger.queries.messages import (
 )
 from beamloop.ledger.queries.redrawing import Redrawing
 from beamloop.ledger.queries.slices import SlicesAnswer, SlicesQuery, slices_of
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.ledger.queries.summary import summary_of
 from beamloop.model.insights import LatestHit
 from beamloop.model.records import CRYSTAL, BatchId, Table
 from beamloop.model.results import FrameList, FrameStory
-from beamloop.net.calls import Router
 from beamloop.storage.client import LogClient
 
 MAX_PAGES_A_LIST = 120
@@ -63,15 +62,15 @@ class QueryServer:
         self._active = active
         self._redrawing = Redrawing(ledger_state.join.reader, log)
 
-    def register(self, router: Router) -> None:
-        router.call(FrameQuery, guarded(self._frame))
-        router.call(CompareQuery, guarded(self._compare))
-        router.call(FrameListQuery, guarded(self._list))
-        router.call(PlotsQuery, guarded(self._plots))
-        router.call(SummaryQuery, guarded(self._summary))
-        router.call(StayQuery, guarded(self._stay))
-        router.call(SlicesQuery, guarded(self._slices))
-        router.call(LatestHitQuery, guarded(self._latest_hit))
+    def register(self, viewers: SpareTime, trials: SpareTime) -> None:
+        viewers.call(FrameQuery, self._frame)
+        viewers.call(CompareQuery, self._compare)
+        viewers.call(FrameListQuery, self._list)
+        viewers.call(PlotsQuery, self._plots)
+        viewers.call(SummaryQuery, self._summary)
+        trials.call(StayQuery, self._stay)
+        trials.call(SlicesQuery, self._slices)
+        viewers.call(LatestHitQuery, self._latest_hit)
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
         self._require_active()
