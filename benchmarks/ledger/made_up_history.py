@@ -1,8 +1,8 @@
 """Writes the past of an old experiment, by repeating the old epochs of a young one that a real ledger has counted.
 
 A ledger counts and judges about 70 short epochs a second, so five shifts would take it an hour. This takes minutes.
-It writes the ledger's epoch store, the records of old results in the edge nodes' logs, and the epoch map. The frames of
-those epochs are in no log.
+It writes the ledger's epoch store, and the records of old results in the edge nodes' logs.
+The frames of those epochs are in no log.
 """
 
 import re
@@ -12,15 +12,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.control.epoch_map import map_writes, page_key
-from beamloop.control.epoch_pages import EPOCHS_A_PAGE, page_of
 from beamloop.ledger.counting.all_epochs import _PLACE, _Stored
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.expiry_record import own_records
 from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.ledger.recovery.checkpointer import _Manifest
-from beamloop.model.epochs import Watermark
 from beamloop.model.results import Verdict
 from beamloop.net.database import Database, sealed
 from beamloop.net.disk import FolderDisk
@@ -39,9 +36,9 @@ def original_of(number):
 
 
 class History:
-    def __init__(self, young_folder, beamline, age):
+    def __init__(self, young_folder, agent, age):
         """`young_folder` is that of a ledger."""
-        self._young, self._beamline, self._age = Database(FolderDisk(young_folder), FILE_NAME), beamline, age
+        self._young, self._agent, self._age = Database(FolderDisk(young_folder), FILE_NAME), agent, age
         self._header = decode(self._young.read(*_HEADER), type=_Header)
         self._rows = {}  # By table and key.
         for portion in self._young.all_rows(1 << 20):
@@ -55,7 +52,7 @@ class History:
             if not (name == "results" or "blocks of" in name or _SMALL.search(name))
         ]
 
-    async def write(self, ledger_folder, save_records, commit):
+    async def write(self, ledger_folder, save_records):
         counted, rows = BatchSet(), np.zeros(self._age, result_log._ROW)
         with closing(Database(FolderDisk(ledger_folder), FILE_NAME)) as database:
             for first in range(0, self._age, PERIOD):
@@ -70,15 +67,10 @@ class History:
                 )
                 database.add(row for number in numbers for row in self._rows_of(number))
                 database.commit()
-            end = Place(1, self._beamline.first_frame(self._age))
+            end = Place(1, self._agent.first_frame(self._age))
             manifest = _Manifest(Progress(counted, end, pixels_expired=end), int(rows["included"].sum()))
             database.add([*self._other_rows(rows), sealed("manifest", 0, encode(manifest))])
             database.commit()
-        for first in range(0, self._age, EPOCHS_A_PAGE):
-            epochs = [self._beamline.epoch(n, closed=True) for n in range(first, first + EPOCHS_A_PAGE)]
-            await commit({page_key(first): encode(page_of([*map(msgspec.json.encode, epochs)], epochs))})
-        mark = Watermark(1, end.frame, end.frame, 0, 0)
-        await commit(map_writes([self._beamline.epoch(self._age, closed=False)], mark))
 
     def _read(self, table, key):
         if self._rows[table][key] is None:
@@ -86,7 +78,7 @@ class History:
         return self._rows[table][key]
 
     def _published(self, number, rows):
-        original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
+        original, epoch = original_of(number), self._agent.epoch(number, closed=True)
         past = decode(self._read("results", original), type=list[result_log._Past])[-1]
         result = published.decode_result(past.result)
         frames, began_unix_s = epoch.first_frame - result.first_frame, epoch.frame_times[0][1]
@@ -112,7 +104,7 @@ class History:
         )
 
     def _rows_of(self, number):
-        original, epoch = original_of(number), self._beamline.epoch(number, closed=True)
+        original, epoch = original_of(number), self._agent.epoch(number, closed=True)
         for key in self._rows.get(pages := f"pages of {original}", ()):
             yield sealed(f"pages of {number}", key, self._read(pages, key))
         for table in self._by_epoch:
@@ -151,7 +143,7 @@ class History:
             if name == "column results":
                 data = result_rows.tobytes()
             elif name == "column places":
-                data = np.array([(1, self._beamline.first_frame(n)) for n in range(count)], _PLACE).tobytes()
+                data = np.array([(1, self._agent.first_frame(n)) for n in range(count)], _PLACE).tobytes()
             elif name.startswith("column end of the old"):
                 data = np.int64(self._age).tobytes()
             elif name.endswith("counters"):

@@ -3,22 +3,22 @@
     python -m benchmarks.ledger.many_epochs --folder /dev/shm/young
     python -m benchmarks.ledger.many_epochs --folder /dev/shm/old --past 217600 --like /dev/shm/young
 
-Two edge nodes, two ledgers, an API process and the control store are real. This program stands in for the detector, the
-agent and the centre: it saves made-up frames and outcomes on the edge nodes, and writes the epoch map. The first
-`--epochs` go by as fast as their results turn final. The shift then goes on in real time, with its moves, and is
-measured. With `--past`, so many epochs come before all that: see made_up_history.py. A folder that holds a shift
-already is carried on. `--backlog` adds so many epochs without outcomes, and then brings those all at once.
-The counts of a thousand epochs are checked against the truth.
+Three etcd members, two each of agents, edge nodes and ledgers, and an API process are real. This program stands in for
+the instrument and the centre: it saves made-up frames and outcomes on the edge nodes. The first `--epochs` go by as
+fast as results turn final, with `made_up_agent.py` in place of the agents. The agents then take over, and the shift
+goes on in real time, with its moves, and is measured. With `--past`, so many epochs come before all that: see
+`made_up_history.py`. A folder that holds a shift already is carried on. The counts of a thousand epochs are checked.
 """
 
 import argparse
 import asyncio
 import json
-import shutil
+import math
+import secrets
 import sys
 import time
 from contextlib import aclosing, closing, suppress
-from multiprocessing import get_context
+from functools import partial
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -27,31 +27,43 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from beamloop.config.detector import RECORDS_KEPT_S
-from beamloop.config.file import read_cluster
-from beamloop.config.members import NEWEST_FORMAT, MemberList
-from beamloop.control.epoch_map import WATERMARK_KEY, EpochMap, map_writes
-from beamloop.control.lease import Holder, holder_in
-from beamloop.control.members.protocol import MembersTold, TellMembers
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import RECORDS_KEPT_S, DetectorConfig
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
+from beamloop.control.epoch_map import EpochMap
+from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
+from beamloop.control.log.forgotten import FILE_NAME
+from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
-from beamloop.deploy.joining import STAMP_SUFFIX, found_if_alone
+from beamloop.deploy.joining import STAMP_SUFFIX
+from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError
 from beamloop.ledger.publishing import published
-from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.commands import Command
 from beamloop.model.results import Result
 from beamloop.net.access import folder_of, host_in
-from beamloop.net.calls import Caller
+from beamloop.net.calls import Router
+from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.client import LogClient
-from benchmarks.ledger.ledger_rig import Truth, cpu_s, make_cluster, memory_mb, serve_store, until
+from benchmarks.ledger.ledger_rig import CELL, Truth, cpu_s, memory_mb, until
+from benchmarks.ledger.made_up_agent import (
+    BEGAN_UNIX_S,
+    FIRST_COMMAND,
+    MOVE_EVERY_S,
+    STEADY_S,
+    MadeUpAgent,
+    patiently,
+)
 from benchmarks.ledger.made_up_history import STEP, History, original_of
 
-MOVE_EVERY_S, STEADY_S = 2.0, 1.7
+ROLES = "store", "edge", "agent", "ledger", "api"
 AHEAD_EPOCHS, EPOCHS_A_STEP = (
     200,
     40,
 )  # The detector stays so far ahead of the oldest result that is not final.
-BEGAN_UNIX_S = 1.8e9
 
 
 class Watcher:
@@ -84,195 +96,161 @@ class Watcher:
                     self.final += 1
 
 
-class Beamline:
-    """Saves the frames and their outcomes, and then writes the epoch map."""
+class Instrument:
+    """A detector's counter and one knob."""
 
-    def __init__(self, options, watcher):
-        self.hurry_to = 0  # An epoch.
-        self.shed = None  # While the centre is away, the hits that wait for it.
-        self.truth = Truth(options.seed, options.hits, options.rate)
-        self._rate_hz, self._watcher = options.rate, watcher
+    def __init__(self, rate_hz):
+        self._rate_hz, self._run, self._moves, self._arrives_at = rate_hz, None, 0, 0.0
+        self.go_on_from(0, 0.0)
 
-    def first_frame(self, number):
-        return round((number // 2 * MOVE_EVERY_S + number % 2 * STEADY_S) * self._rate_hz)
+    def go_on_from(self, frame, position):
+        self._armed_at, self._position = time.monotonic() - frame / self._rate_hz, position
 
-    def epoch(self, number, *, closed):
-        first, end = self.first_frame(number), self.first_frame(number + 1) if closed else None
-        kind, times = ("steady", "transition")[number % 2], ((first, BEGAN_UNIX_S + first / self._rate_hz),)
-        return Epoch(number, kind, 1, first, end, {"jet_um": float((number + 1) // 2)}, frame_times=times)
+    @property
+    def captured(self):
+        return int((time.monotonic() - self._armed_at) * self._rate_hz) + 1
 
-    async def run(self, store, log):
-        stored = await patiently(lambda: store.get(WATERMARK_KEY))
-        mark = msgspec.json.decode(stored, type=Watermark) if stored else Watermark(1, 0, 0, 0, 0)
-        current, saved, due = (
-            int(mark.frame / self._rate_hz / MOVE_EVERY_S) * 2,
-            mark.frame,
-            float(mark.frame),
-        )
-        current += self.first_frame(current + 1) <= saved
-        ticked = time.monotonic()
-        for beat in range(mark.beat + 1, 10**9):
-            done = (self._watcher.final or 0) if self.shed is None else self._watcher.head.current.epoch
-            ahead = min(self.hurry_to, done + AHEAD_EPOCHS)
-            due += self._rate_hz * (time.monotonic() - ticked)
-            if ahead >= min(current + EPOCHS_A_STEP, self.hurry_to):
-                due = max(due, self.first_frame(min(ahead, current + EPOCHS_A_STEP)))
-            ticked, closed = time.monotonic(), []
-            frames = np.arange(saved, min(int(due), self.first_frame(current + 100)))
-            if len(frames):
-                await self._save(log, frames)
-                saved = int(frames[-1]) + 1
-            while self.first_frame(current + 1) <= saved:
-                closed.append(self.epoch(current, closed=True))
-                current += 1
-            mark = Watermark(1, saved, saved, time.monotonic() - ticked, beat)
-            writes = map_writes([*closed, self.epoch(current, closed=False)], mark)
-            await patiently(lambda writes=writes: store.commit({}, writes))
-            await asyncio.sleep(0.01 if current < self.hurry_to else 0.05)
+    def series(self):
+        return [Series("only", 0, self.captured, self._run, recorded=True)]
 
-    async def _save(self, log, frames):
-        hits = frames[self.truth.draw(frames) < 1]
-        if self.shed is not None:
-            self.shed.append(hits)
-            hits = hits[:0]
-        batches = [self.truth.frames(frames), *([self.truth.outcomes(hits)] if len(hits) else [])]
-        await asyncio.gather(*(patiently(lambda records=records: log.save(records)) for records in batches))
+    def assign(self, _, run):
+        self._run = run
 
+    def read(self):
+        return KnobReading({"jet_um": self._position}, time.monotonic() < self._arrives_at, str(self._moves))
 
-async def keep_packing(host, store):
-    """As the agent does."""
-    known = EpochMap()
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(known.follow(host, store))
-        while True:
-            with suppress(BeamloopError):
-                while writes := await known.packing_writes(store, 500):
-                    await store.commit({}, writes)
-                    await asyncio.sleep(0.01)
-            await asyncio.sleep(0.2)
+    def move(self, _, targets):
+        self._position, self._moves = targets["jet_um"], self._moves + 1
+        self._arrives_at = time.monotonic() + MOVE_EVERY_S - STEADY_S
 
-
-async def keep_telling_the_format(host, cluster):
-    """As the agent does."""
-    callers = [Caller(host, node.address) for node in cluster.nodes("ledger")]
-    while True:
-        for caller in callers:
-            with suppress(BeamloopError):
-                await caller.call(
-                    TellMembers(MemberList(stored_format=NEWEST_FORMAT)), MembersTold, timeout_s=1
-                )
-        await asyncio.sleep(1)
-
-
-async def patiently(call):
-    while True:
-        with suppress(BeamloopError):
-            return await call()
-        await asyncio.sleep(0.1)
+    def stop(self, _):
+        self._arrives_at = 0.0
 
 
 class Bench:
-    def __init__(self, cluster, options, supervisor):
-        self.watcher = Watcher()
-        self.beamline = Beamline(options, self.watcher)
-        self._cluster, self._options, self._supervisor = cluster, options, supervisor
+    def __init__(self, host, cluster, options, supervisor, store, log):
+        self.watcher, self.instrument = Watcher(), Instrument(options.rate)
+        self._host, self._cluster, self._options, self._supervisor = host, cluster, options, supervisor
+        self._store, self._log, self._map = store, log, EpochMap()
+        self._truth = Truth(options.seed, options.hits, options.rate)
+        self._agent = MadeUpAgent(store, log, options.rate)
         self._url = f"http://{cluster.nodes('api')[0].address}"
-        self._nodes = [*cluster.nodes("edge"), *cluster.nodes("ledger"), *cluster.nodes("api")]
-        self._store = None
-
-    def start_store(self):
-        self._store = get_context("spawn").Process(target=serve_store, args=(self._cluster,), daemon=True)
-        self._store.start()
-
-    def kill_store(self):
-        self._store.kill()
-        self._store.join()
 
     @property
     def pids(self):
-        return {name: process.pid for name, process in self._supervisor.processes.items()} | {
-            "store": self._store.pid
-        }
+        return {name: process.pid for name, process in self._supervisor.processes.items()}
 
-    async def write_past(self, store, log):
+    async def make_up_the_shift(self):
+        self._start("store", "agent", "edge")
+        following = asyncio.create_task(self._map.follow(self._host, self._store))
+        await until(lambda: self._map.current and self._map.current.kind == "steady")
+        await self._move(FIRST_COMMAND)
+        await until(lambda: self._map.current.number == 2)
+        await asyncio.sleep(3)  # Until the edge nodes have heard of the stored format.
+        following.cancel()
+        await self._kill("agent")
+        await self._agent.take_over(self._host, self._cluster.nodes("edge"))
+        if self._options.past:
+            await self._write_past()
+        self._supervisor.start_all(self._cluster.nodes("ledger")[:1])  # The other will copy its checkpoint.
+        await self._hurry_to(self._options.past + self._options.epochs)
+        self._map = EpochMap()
+
+    async def _write_past(self):
         began, young = time.monotonic(), read_cluster(self._options.like / "cluster.toml")
-        self._supervisor.start_all(self._cluster.nodes("edge"))
         (folder := folder_of(self._cluster, "ledger0")).mkdir()
         for stamp in folder_of(self._cluster, "store0").glob(f"*{STAMP_SUFFIX}"):
             (folder / stamp.name).touch()
-        await History(folder_of(young, "ledger0"), self.beamline, self._options.past).write(
-            folder,
-            lambda records: patiently(lambda: log.save(records)),
-            lambda writes: patiently(lambda: store.commit({}, writes)),
-        )
-        shutil.copytree(folder, folder_of(self._cluster, "ledger1"))
+        history = History(folder_of(young, "ledger0"), self._agent, self._options.past)
+        await history.write(folder, partial(patiently, self._log.save))
+        await self._agent.move_to(self._options.past)
         print(f"wrote {self._options.past} epochs in {time.monotonic() - began:.0f} s", flush=True)
 
-    async def grow_to(self, age):
-        """With one ledger, since the other can copy its checkpoint."""
-        self._start_those_stopped(self._cluster.nodes("ledger")[1:])
-        await until(lambda: self.watcher.final is not None, 600)
-        began, self.beamline.hurry_to, hurries = time.monotonic(), age, self.watcher.final < age
-        while self.watcher.final < age:
-            with suppress(TimeoutError):
-                await until(lambda: self.watcher.final >= age, 20)
-            self._say_memory(f"after {time.monotonic() - began:.0f} s")
-        await asyncio.sleep(hurries * (RECORDS_KEPT_S + 10))  # Until the hurried epochs' pixels have expired.
-        self._start_those_stopped([])
+    async def _hurry_to(self, age):
+        agent, ended_at = self._agent, math.inf
+        while time.monotonic() < ended_at + RECORDS_KEPT_S + 10:  # Until the pixels have expired.
+            ahead = (self.watcher.final or self._options.past) + AHEAD_EPOCHS
+            if agent.current < (end := min(agent.current + EPOCHS_A_STEP, age)) <= ahead:
+                await self._save(agent.first_frame(agent.current), agent.first_frame(end))
+                await agent.move_to(end)
+            elif (self.watcher.final or 0) >= age:
+                ended_at = min(ended_at, time.monotonic())
+            await agent.beat()
+            await asyncio.sleep(0.05)
+
+    async def go_on_in_real_time(self, tasks):
+        """Returns once the agents have read the control log, as they would have done along the way."""
+        began = time.monotonic()
+        self._start(*ROLES)
+        tasks.append(asyncio.create_task(self._map.follow(self._host, self._store)))
+        await until(lambda: self._map.watermark, 900)
+        self.instrument.go_on_from(frame := self._map.watermark.frame, self._map.current.setting["jet_um"])
+        tasks += map(asyncio.create_task, (self._keep_saving(frame), self._keep_moving()))
+        files = [folder_of(self._cluster, node.name) / FILE_NAME for node in self._cluster.nodes("agent")]
+        await until(lambda: all(file.exists() for file in files), 900)
         await self._until_ready()
+        print(f"new agents and a new standby were ready after {time.monotonic() - began:.0f} s", flush=True)
 
-    async def time_backlog(self, log):
-        """The centre is away for so many epochs, and then answers all of their hits within a few seconds."""
-        self.beamline.shed = shed = []
-        self.beamline.hurry_to = end = self.watcher.head.current.epoch + self._options.backlog
-        await until(lambda: self.watcher.head.current.epoch >= end, 600)
-        await asyncio.sleep(RECORDS_KEPT_S + 20)
-        self._say_memory("the centre away")
-        self.beamline.shed, began, ages_s = None, time.monotonic(), []
+    async def _keep_saving(self, saved):
+        while True:
+            if (captured := self.instrument.captured) > saved:
+                await self._save(saved, saved := captured)
+            await asyncio.sleep(0.05)
 
-        async def answer():
-            for hits in np.array_split(np.concatenate(shed), 50):
-                await patiently(lambda hits=hits: log.save(self.beamline.truth.outcomes(hits)))
-                await asyncio.sleep(0.1)
+    async def _save(self, first, end):
+        frames = np.arange(first, end)
+        hits = frames[self._truth.draw(frames) < 1]
+        batches = [self._truth.frames(frames), *([self._truth.outcomes(hits)] if len(hits) else [])]
+        await asyncio.gather(*(patiently(self._log.save, records) for records in batches))
 
-        answering = asyncio.create_task(answer())
-        while self.watcher.final < end:
-            ages_s.append(json.loads(await self._get("epochs/current"))["edge"]["age_s"])
-            await asyncio.sleep(0.1)
-        await answering
-        print(
-            f"a backlog of {self._options.backlog} epochs: final after {time.monotonic() - began:.0f} s, results fresh "
-            f"{np.mean(np.array(ages_s) <= 1):.1%} of the time, and at most {max(ages_s):.2f} s old",
-            flush=True,
-        )
+    async def _keep_moving(self):
+        while True:
+            await asyncio.sleep(MOVE_EVERY_S)
+            with suppress(BeamloopError):
+                await self._move(secrets.token_hex(8))
 
-    async def measure(self, store):
-        await self._time_restart(store)
-        await self._until_ready()
+    async def _move(self, name):
+        with closing(Steering(self._host, self._cluster)) as steering:
+            current = self._map.current
+            await steering.submit(Command(name, current.number, {"jet_um": current.setting["jet_um"] + 1}))
+
+    async def measure(self):
+        for _ in range(self._options.restarts):
+            await self._time_restart()
+            await self._until_ready()
         await asyncio.sleep(self._options.settle)
         await self._time_answers()
-        self._say_memory("running")
-        sizes = {name: folder_of(self._cluster, name).rglob("*") for name in ("store0", "ledger0", "edge0")}
-        print("disks:", *(f"{n} {sum(f.stat().st_size for f in fs) / 1e6:.0f} MB" for n, fs in sizes.items()))
-        for _ in range(3):
-            await self._time_takeover()
+        self._say_memory()
+        folders = {name: folder_of(self._cluster, name) for name in ("store0", "ledger0", "edge0")}
+        sizes = {name: sum(f.stat().st_size for f in folder.rglob("*")) for name, folder in folders.items()}
+        sizes["etcd's file"] = sum(file.stat().st_size for file in folders["store0"].rglob("db"))
+        print("disks:", ", ".join(f"{name} {size / 1e6:.0f} MB" for name, size in sizes.items()))
+        for role in ("ledger", "agent") * 3:
+            await self._time_takeover(role)
             await self._until_ready()
             await asyncio.sleep(5)
         await self._check_counts()
 
-    def _start_those_stopped(self, but):
-        for node in self._nodes:
-            if node not in but and node.name not in self._supervisor.processes:
-                self._supervisor.start_all([node])
+    def _start(self, *roles):
+        nodes = [node for role in roles for node in self._cluster.nodes(role)]
+        self._supervisor.start_all([node for node in nodes if node.name not in self._supervisor.processes])
+
+    async def _kill(self, *roles):
+        nodes = [node for role in roles for node in self._cluster.nodes(role)]
+        await asyncio.gather(*(self._supervisor.stop(node.name, kill=True) for node in nodes))
 
     async def _until_ready(self):
-        for node in self._nodes:
+        for node in self._cluster.node:
             while not ((health := await self._supervisor.health(node)) and health.ready):
                 await asyncio.sleep(0.2)
 
-    def _say_memory(self, when):
-        used = (f"{name} {memory_mb(pid):.0f} MB" for name, pid in self.pids.items())
-        print(f"{self.watcher.final} epochs, {when}:", ", ".join(used), flush=True)
+    def _say_memory(self):
+        pids = self.pids
+        pids["etcd"] = int(
+            Path(f"/proc/{pids['store0']}/task/{pids['store0']}/children").read_text().split()[0]
+        )
+        used = (f"{name} {memory_mb(pid):.0f} MB" for name, pid in sorted(pids.items()))
+        print(f"{self._map.current.number} epochs:", ", ".join(used), flush=True)
 
     async def _get(self, path):
         def get():
@@ -284,7 +262,7 @@ class Bench:
     async def _command(self, *words):
         command = [sys.executable, "-m", "beamloop", *words, "--url", self._url]
         process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.DEVNULL)
-        if await process.wait() not in (0, 1):  # Without an agent, `status` has an alarm.
+        if await process.wait() not in (0, 1):  # `status` may have an alarm.
             raise SystemExit(f"{command} failed.")
 
     async def _until_fresh(self, since):
@@ -296,37 +274,31 @@ class Bench:
                     return
             await asyncio.sleep(0.02)
 
-    async def _time_restart(self, store):
-        await asyncio.gather(*(self._supervisor.stop(node.name, kill=True) for node in self._nodes))
-        self.kill_store()
+    async def _time_restart(self):
+        await self._kill(*ROLES)
         began = time.monotonic()
-        self.start_store()
-        self._supervisor.start_all(self._nodes)
-        # As an agent does when it opens a store that has restarted: the leases end, terms jump, and the head goes.
-        term = holder_in(await patiently(lambda: store.get("lease/ledger"))).term + 10_000
-        opening = {
-            "lease/ledger": msgspec.json.encode(Holder("nobody", term, 0, 0)),
-            published.HEAD_KEY: None,
-        }
-        await patiently(lambda: store.commit({}, opening))
+        self._start(*ROLES)
         await self._until_fresh(began)
         print(f"every process killed: fresh after {time.monotonic() - began:.1f} s", flush=True)
 
-    async def _time_takeover(self):
-        leader = next(node for node in self._nodes if node.address == self.watcher.head.ledger)
-        began = time.monotonic()
-        await self._supervisor.stop(leader.name, kill=True)
-        await self._until_fresh(began)
-        print(f"leading ledger killed: fresh after {time.monotonic() - began:.2f} s", flush=True)
-        self._supervisor.start(leader.name)
+    async def _time_takeover(self, role):
+        healths = [(await self._supervisor.health(node), node.name) for node in self._cluster.nodes(role)]
+        leader, began = max(healths, key=lambda pair: pair[0].active)[1], time.monotonic()
+        await self._supervisor.stop(leader, kill=True)
+        await self._until_fresh(time.monotonic())
+        print(f"leading {role} killed: fresh after {time.monotonic() - began:.2f} s", flush=True)
+        self._supervisor.start(leader)
 
     async def _time_answers(self):
         times, random = {}, np.random.default_rng(self._options.seed)
         before, began = {name: cpu_s(pid) for name, pid in self.pids.items()}, time.monotonic()
         self.watcher.longest_gap_s = 0.0
         for _ in range(self._options.rounds):
-            newest = self.watcher.head.current.epoch // 2 * 2
-            one, other = (2 * int(half) for half in random.integers(100, newest // 2 - 300, 2))
+            newest = max(epoch.number for epoch in self._map.epochs[-5:-1] if epoch.kind == "steady")
+            one, other = (
+                2 * int(half)
+                for half in random.integers(100, (self._options.past + self._options.epochs) // 2 - 300, 2)
+            )
             now_unix_s = BEGAN_UNIX_S + newest
             questions = {
                 "beamloop status": lambda: self._command("status"),
@@ -361,49 +333,54 @@ class Bench:
             if [result.epoch for result in results] != list(range(before - 100, before)):
                 raise SystemExit(f"The page before epoch {before} is not whole.")
             for result in results:
-                original = original_of(result.epoch) if result.epoch < self._options.past else result.epoch
-                epoch = self.beamline.epoch(original, closed=True)
-                self.beamline.truth.check(
-                    replace(result, first_frame=epoch.first_frame, end_frame=epoch.end_frame)
-                )
+                first = result.first_frame
+                if result.epoch < self._options.past:
+                    first = self._agent.first_frame(original_of(result.epoch))
+                end = first + result.end_frame - result.first_frame
+                self._truth.check(replace(result, first_frame=first, end_frame=end))
         print("the counts of 1,000 epochs are right", flush=True)
 
 
-async def run(cluster, options):
-    found_if_alone(cluster, cluster.nodes("store")[0])
-    host = host_in(cluster, "bench")
-    async with Supervisor(options.folder / "cluster.toml") as supervisor, asyncio.TaskGroup() as group:
-        (bench := Bench(cluster, options, supervisor)).start_store()
-        with (
-            closing(open_store(host, cluster)) as store,
-            closing(LogClient(host, cluster.nodes("edge"))) as log,
-        ):
-            if options.past and not folder_of(cluster, "ledger0").exists():
-                await bench.write_past(store, log)
-            works = (
-                bench.watcher.run(store),
-                bench.beamline.run(store, log),
-                keep_packing(host, store),
-                keep_telling_the_format(host, cluster),
-            )
-            tasks = [group.create_task(work) for work in works]
-            try:
-                await bench.grow_to(options.past + options.epochs)
-                if options.rounds:
-                    await bench.measure(store)
-                if options.backlog:
-                    await bench.time_backlog(log)
-            finally:
-                bench.kill_store()
-                for task in tasks:
-                    task.cancel()
-        if supervisor.crashes:
-            raise SystemExit(f"A node crashed: {supervisor.crashes}")
+async def run(cluster, options, is_new):
+    host, router = host_in(cluster, "bench"), Router()
+    with closing(open_store(host, cluster)) as store, closing(LogClient(host, cluster.nodes("edge"))) as log:
+        async with Supervisor(options.folder / "cluster.toml") as supervisor:
+            bench = Bench(host, cluster, options, supervisor, store, log)
+            serve_counter(router, bench.instrument.series, bench.instrument.assign)
+            serve_knobs(router, bench.instrument)
+            tasks = [asyncio.create_task(bench.watcher.run(store))]
+            async with host.listen(cluster.instrument.counter, router):
+                if is_new:
+                    await bench.make_up_the_shift()
+                await bench.go_on_in_real_time(tasks)
+                await bench.measure()
+            for task in tasks:
+                task.cancel()
+            if supervisor.crashes:
+                raise SystemExit(f"A node crashed: {supervisor.crashes}")
+
+
+def write_cluster_file(file, rate_hz):
+    (file.parent / "detector.geom").write_text(tiled_geometry((256, 256), 0.4, 100.0, 9537.0).text())
+    (file.parent / "protein.cell").write_text(CELL)
+    address = next(addresses := free_addresses())
+    cluster = Cluster(
+        DetectorConfig("detector.geom", rate_hz),
+        InstrumentConfig(address, address, {"jet_um": KnobConfig((0.0, 1e6))}, counter_lag_s=0.0),
+        IndexingConfig("protein.cell"),
+        tuple(
+            node
+            for node in local_nodes({"store": 3, "agent": 2, "edge": 2, "ledger": 2}, addresses, threads=1)
+            if node.role in ROLES
+        ),
+        store=StoreConfig("etcd"),
+    )
+    write_cluster(cluster, file)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"epochs": 2000, "past": 0, "backlog": 0}
+    defaults = {"epochs": 2000, "past": 0, "restarts": 3}
     defaults |= {"rate": 40, "hits": 0.1, "settle": 20.0, "rounds": 7, "seed": 1}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
@@ -413,9 +390,9 @@ def main():
     if options.past % STEP or bool(options.past) != bool(options.like):
         parser.error(f"--past goes with --like, and is a multiple of {STEP}")
     options.folder.mkdir(exist_ok=True)
-    if not (file := options.folder / "cluster.toml").exists():
-        make_cluster(options.folder, options.rate, edges=2, ledgers=2)
-    uvloop.run(run(read_cluster(file), options))
+    if is_new := not (file := options.folder / "cluster.toml").exists():
+        write_cluster_file(file, options.rate)
+    uvloop.run(run(read_cluster(file), options, is_new))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import closing
 
 import msgspec
 import pytest
@@ -15,9 +16,12 @@ from beamloop.control.epoch_map import EpochMap, epoch_key, map_writes, revision
 from beamloop.control.epoch_pages import EPOCHS_A_PAGE
 from beamloop.control.log import control_log
 from beamloop.control.log.contents import FOLLOWS_KEY, ControlLogContents, Entry, NeedsWholeLog
+from beamloop.ledger.counting.capture_clock import Place
+from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.indexing import Indexing, Reindex, Revision
 from beamloop.sim.seeded.standins import CELL
+from beamloop.storage.client import LogClient
 from tests.control.bench import Bench
 
 
@@ -152,6 +156,26 @@ def test_an_old_duplicate_never_applies_twice_whatever_is_restarted_or_lost(shor
         numbers = range(len(fresh.epochs))
         entries = await bench.store.read(keys=epoch_map.keys_of_epochs(numbers))
         assert epoch_map.epochs_among(entries, numbers) == fresh.epochs
+
+    bench.run(story)
+
+
+def test_a_restarted_agent_does_not_read_the_ledgers_old_records_again(short_memory, monkeypatch):
+    bench, asked_with, follow = Bench(lane=False, recorded=True), [], control_log.follow
+
+    async def story():
+        with closing(LogClient(bench.world.host("saver"), bench.cluster.nodes("edge"))) as log:
+            batch = await log.save(ExpiryRecord(Place(0, 0), []).records())
+        await asyncio.sleep(11)
+        for _ in range(20):
+            await bench.change(step={"jet_um": 1.0})
+        await asyncio.sleep(12)
+        monkeypatch.setattr(
+            control_log, "follow", lambda *given: asked_with.append(batch in given[2]) or follow(*given)
+        )
+        restart(bench, ["store0", "agent0", "agent1"], ())
+        await asyncio.sleep(3)
+        assert asked_with and all(asked_with)
 
     bench.run(story)
 

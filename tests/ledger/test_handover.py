@@ -153,9 +153,6 @@ def test_a_ledger_that_is_slow_to_take_over_says_so():
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A takeover needs over twenty turns of its loop."
-)
 def test_slow_ledgers_publish_within_two_seconds_of_the_stores_return():
     hutch = Hutch()
 
