@@ -76,7 +76,7 @@ class Features:
             ledger_state.join.touch(advice.epoch)
 
         ledger_state.advice.is_expected = True
-        async with Background(only_idle=True) as background:
+        async with Background() as background:
             backlog, analyse = StoredHits(ledger_state.join, self._edge_log), partial(background.run, answer)
             await Advisor(self._host, ledger_state.join, backlog, analyse).run(self._active, give)
 

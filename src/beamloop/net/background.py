@@ -31,8 +31,8 @@ class _Child(Child):
 class Background:
     """Runs one call at a time. The child starts with the first, and stays, so that it imports its modules once.
 
-    With `only_idle` it takes no time from others, so a call may never end on a full machine. That suits the hutch,
-    which must keep up with the detector. It does not suit the centre, where a backlog may fill every core for hours.
+    With `only_idle` it takes no time from others, so a call may never end on a full machine. That suits work without
+    a budget of its own, such as pictures. It does not suit the centre, where a backlog may fill every core for hours.
     """
 
     def __init__(self, *, only_idle: bool = False) -> None:

@@ -1,4 +1,4 @@
-"""Results as records of the two-copy log, which is what they outlive the control store in. No I/O.
+"""The results that are saved in the two-copy log, where they outlive the control store. No I/O.
 
 The active ledger saves them byte for byte: see `ResultSaver`. Every ledger reads those records like frames, and merges
 them into its epoch store. A ledger publishes nothing below them, and puts them back into a control store that has
