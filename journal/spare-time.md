@@ -15,12 +15,12 @@ A question also folds the newest rows first. If that fold raised an error, the q
 | A further process that follows the logs, and answers | Not built. It is one more ledger: 300 MB, 0.2 to 0.4 of a core, and 4 GB of disk after five shifts. It would lack the calls that stand, and the hits that are on their way, so its comparisons could contradict the published ones |
 | Let the standby answer | Not built. It lacks the same, and one machine has no standby |
 | Threads | Not built. A question reads entries that a fold changes, so it would hold a lock that counting waits for |
-| **Time each step of such work, and make it pause for four times as long** | Built |
+| **Time each step of such work, and make it pause for twice as long** | Built |
 
 ## The design
 
 `ledger/features.py` has everything that a ledger does besides counting, judging, scheduling and publishing. It runs through `ledger/queries/spare_time.py`, which drives a coroutine
-from one `await` to the next, and times each step. Viewers, trials and the centre each have a fifth of the thread, so that a flood of one kind holds up neither the results nor the other kinds.
+from one `await` to the next, and times each step. Viewers, trials and the centre each have a third of the thread, so that a flood of one kind holds up neither the results nor the other kinds.
 A question that has waited for 2.5 s is refused unread. A fold that fails now makes every later fold fail, so the ledger ends and starts again from its checkpoint.
 
 The heavy parts were outside already: advice runs in a child, the live view's arrays in a thread, and predictions and merges at the centre.

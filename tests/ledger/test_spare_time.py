@@ -42,7 +42,7 @@ def test_a_flood_of_slow_questions_holds_up_neither_results_nor_trials(monkeypat
             await asyncio.sleep(2)
             for asker in askers:
                 asker.cancel()
-        assert len(answered) == pytest.approx(4 * spare_time.SHARE / 0.04, abs=3)
+        assert len(answered) == pytest.approx(4 * spare_time.SHARE / 0.04, abs=4)
         assert hutch.longest_stale_s() == 0
 
     hutch.run(story)

@@ -16,6 +16,7 @@ from beamloop.net.wire import Message
 M = TypeVar("M", bound=Message)
 
 MAX_KEPT_BYTES = 6 << 20  # About 2,000 short epochs. When full, the one that was used longest ago goes.
+NEWEST_EPOCHS = 1000  # But these go last, since every dashboard begins with them.
 ANSWER_WITHIN_S, ONE_TRY_S, RETRY_S = 4.0, 1.5, 0.1  # A takeover fits in.
 QUERIES_AT_ONCE = 2  # Further ones wait, and then mostly find their epochs here.
 
@@ -61,8 +62,11 @@ class OldEpochs:
         for key, value in answer.entries.items():
             if epoch_of(key) in valid:
                 self.kept.take(key, value)
-        while self._kept_bytes > MAX_KEPT_BYTES:
-            self._drop(next(iter(self._sizes)))
+        if self._kept_bytes > MAX_KEPT_BYTES:
+            newest = max(self._sizes) - NEWEST_EPOCHS
+            going = iter(sorted(self._sizes, key=lambda number: number > newest))
+            while self._kept_bytes > MAX_KEPT_BYTES:
+                self._drop(next(going))
         for number in wanted[: answer.epochs]:
             if number in valid and number not in self._sizes:
                 self._sizes[number] = self.kept.size_bytes(number)

@@ -22,8 +22,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 M = TypeVar("M", bound=Message)
 
-SHARE = 0.2  # Of the thread's time.
-AT_ONCE_S = 0.03  # After a quiet time, so much work is done without a pause.
+SHARE = 1 / 3  # Of the thread's time.
+AT_ONCE_S = 0.1  # After a quiet time, so much work is done without a pause.
 LONGEST_PAUSE_S = 0.5  # A step that loads a kernel, or meets a stalled machine, says nothing of the next.
 GIVE_UP_S = 2.5  # Whoever has asked does not wait much longer.
 
