@@ -34,7 +34,7 @@ async def patiently(call, *arguments):
 
 
 class MadeUpAgent:
-    """Call `take_over` first. The made-up epochs replace the three of the first command."""
+    """Call `take_over` first. The made-up epochs replace the few real ones."""
 
     def __init__(self, store, log, rate_hz):
         self.current = 0  # An epoch, which is always a steady one.
@@ -47,7 +47,7 @@ class MadeUpAgent:
         self._head = decode_head(await self._store.get(HEAD_KEY))
         self._decision = await read_decision(self._store, FIRST_COMMAND)
         (real := EpochMap()).apply(await self._store.scan(PREFIX), None)
-        self._like, self._mark = (real.epochs[2], real.epochs[1]), real.watermark
+        self._like, self._mark = (real.current, real.epochs[-2]), real.watermark
         self._packer = Packer(self._store, self, self._known, self._head)
 
     def first_frame(self, number):

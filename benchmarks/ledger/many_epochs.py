@@ -145,7 +145,7 @@ class Bench:
         following = asyncio.create_task(self._map.follow(self._host, self._store))
         await until(lambda: self._map.current and self._map.current.kind == "steady")
         await self._move(FIRST_COMMAND)
-        await until(lambda: self._map.current.number == 2)
+        await until(lambda: self._map.current.kind == "steady" and self._map.current.setting["jet_um"])
         await asyncio.sleep(3)  # Until the edge nodes have heard of the stored format.
         following.cancel()
         await self._kill("agent")

@@ -9,6 +9,7 @@ import pytest
 from beamloop.errors import BeamloopError
 from beamloop.model.records import Kind
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
 from beamloop.storage.streams import stream_kind
 from beamloop.storage.writer import Writer
 from tests.ledger import hutch as hutch_module
@@ -148,5 +149,26 @@ def test_all_that_has_no_pixels_gets_its_second_copy_again(monkeypatch):
         single = [batch for batch in BatchSet.union(held) if sum(batch in it for it in held) < 2]
         assert rows in BatchSet.union(held)
         assert {stream_kind(batch.stream) for batch in single} <= {Kind.FRAMES}
+
+    hutch.run(story)
+
+
+def test_many_batches_that_cannot_be_copied_are_counted_without_reading_their_pixels(monkeypatch):
+    hutch = FullDisks(monkeypatch)
+    hutch.indexing = False
+
+    async def slow_fetch(*_, **__):
+        await asyncio.sleep(60)
+
+    async def story():
+        await hutch.until(lambda: hutch.captured > SINGLE[-1])
+        monkeypatch.setattr(LogClient, "fetch", slow_fetch)
+        for frames in np.split(SINGLE, len(SINGLE)):
+            await hutch.writers[0].keep([frame_records(frames)], apart=True)
+        hutch.fill(0, 1, 2, 3)
+        hutch.world.kill("edge0")
+        hutch.world.start("edge0")
+        edge = (await hutch.last_result()).edge
+        assert (edge.missing, edge.coverage.included) == (len(ABSENT), edge.coverage.captured - len(ABSENT))
 
     hutch.run(story)

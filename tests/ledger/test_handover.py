@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from beamloop.control.handover import Fitness, _fresher
 from beamloop.control.lease import EXPIRY_S, holder_in
 from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.calls import Caller
@@ -145,7 +146,7 @@ def test_a_ledger_that_is_slow_to_take_over_says_so():
 
     async def story():
         hutch.host.spawn(keep_asking())
-        await restore_the_store_while_leading_is_slow(hutch, 0.2)
+        await restore_the_store_while_leading_is_slow(hutch, 0.3)
         await asyncio.sleep(1)
         assert any("takeover: " in it for it in alarms)
         assert not alarms[0] + alarms[-1]
@@ -161,3 +162,8 @@ def test_slow_ledgers_publish_within_two_seconds_of_the_stores_return():
         assert max(b - a for (a, _), (b, _) in pairwise(hutch.commits)) < 2 + EXPIRY_S
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize(("standby_s", "hands_over"), [(0.85, False), (0.3, True)])
+def test_a_late_leader_stays_if_the_frames_come_late_to_the_standby_too(standby_s, hands_over):
+    assert bool(_fresher(Fitness(16, 1.1), [Fitness(16, standby_s)])) == hands_over

@@ -66,7 +66,7 @@ log = logging.getLogger(__name__)
 
 LEASE = "ledger"
 MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with the number of epochs.
-FOLD_EVERY_S = 0.025
+FOLD_EVERY_S = 0.05  # A fold costs about the same for few rows as for many.
 TIMER_S = 0.002  # How early a timer may fire.
 ACCEPT_SINGLE_COPY_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
@@ -226,7 +226,9 @@ class Ledger:
                 ledger_state.following.run(),
                 ledger_state.map.follow(host, self._store, ledger_state.apply_map),
                 watch_for_losses(ledger_state, self._edge_log, self._survey),
-                keep_expiring(ledger_state, self._edge_log, lambda: self._tenure.active),
+                keep_expiring(
+                    ledger_state, self._edge_log, self._tenure.single_copies, lambda: self._tenure.active
+                ),
                 self._tenure.single_copies.run(),
                 self._keeper.run(self._frames_to_beat),
                 self._moves.run(self._store, lambda: self._tenure.active),
@@ -247,7 +249,7 @@ class Ledger:
                     self._hutch.run(lambda: self._ready and ledger_state.map.heard_at is not None)
                 )
             while not ledger_state.following.caught_up():
-                await asyncio.sleep(FOLD_EVERY_S)
+                await asyncio.sleep(FOLD_EVERY_S / 2)
             self._ready = ledger_state.folds_briefly = True
             serve, is_failing = self._tenure.serve, self._is_failing
             await lead(host, self._store, LEASE, serve, self._ledgers, MOST_PATIENCE_S, is_failing)
@@ -259,7 +261,7 @@ class Ledger:
         """Each commit folds too, so this only fills the gaps."""
         ledger_state = self._ledger_state
         while True:
-            every_s = max(FOLD_EVERY_S * (1 if self._tenure.active else 2), ledger_state.following.pause_s)
+            every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s)
             if (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
                 ledger_state.fold()
                 wait_s = every_s

@@ -79,7 +79,8 @@ class HeldResults:
     def _is_as_found(self, epoch_entries: EpochEntries) -> bool:
         found = self._found_unread.get(number := epoch_entries.epoch.number)
         value = self._at_start.get(key := result_key(number))
-        value = self._high_water.old_value(key) or value
+        if value is None and key not in self._high_water.values:
+            value = self._high_water.old_value(key)
         if value and (old := decode_result(value)).state == "final":
             found = old
         if found is None:

@@ -20,7 +20,7 @@ from beamloop.ledger.counting.expiry_record import ExpiryRecord
 from beamloop.ledger.counting.ranges import extend_ranges
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.upkeep.loss_rescan import of_kind
-from beamloop.ledger.upkeep.stranded_rows import StrandedRows
+from beamloop.ledger.upkeep.single_copies import SingleCopies
 from beamloop.model.records import FRAME_KINDS
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -33,9 +33,8 @@ ASK_AGAIN_S = 3.0
 
 
 async def keep_expiring(
-    ledger_state: LedgerState, edge_log: LogClient, active: Callable[[], bool]
+    ledger_state: LedgerState, edge_log: LogClient, single_copies: SingleCopies, active: Callable[[], bool]
 ) -> NoReturn:
-    stranded = StrandedRows(edge_log)
     ledger_state.join.columns.of(_has_answered, bool)
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
@@ -45,7 +44,7 @@ async def keep_expiring(
             ledger_state.join.expire(place)
         if active() and expiry_record_due(ledger_state.join, place):
             sure = not leaves_frames_missing(ledger_state.join, place) or await _has_all_saved(
-                ledger_state, edge_log, stranded
+                ledger_state, edge_log, single_copies
             )
             ledger_state.fold()  # The frames may have just come.
             if not sure or ledger_state.join.waits_for_pages():
@@ -57,7 +56,7 @@ async def keep_expiring(
             await asyncio.sleep(EXPIRY_RECORD_EVERY_S - LOOK_EVERY_S)
 
 
-async def _has_all_saved(ledger_state: LedgerState, edge_log: LogClient, stranded: StrandedRows) -> bool:
+async def _has_all_saved(ledger_state: LedgerState, edge_log: LogClient, single_copies: SingleCopies) -> bool:
     """Whether this ledger has taken every frame that was acknowledged when it asked.
 
     Such a frame is on two nodes, so one may be silent. A batch that only one node shows may be among them, and counts
@@ -70,10 +69,10 @@ async def _has_all_saved(ledger_state: LedgerState, edge_log: LogClient, strande
         return False
     unread = of_kind(BatchSet.union(held.batches for held in holdings.values() if held), *FRAME_KINDS)
     unread -= BatchSet.union(held.deferred for held in holdings.values() if held)
-    if not (unread := await _still_unread(ledger_state, unread - stranded.replaced)):
+    if not (unread := await _still_unread(ledger_state, unread - single_copies.replaced)):
         return True
-    rows = await stranded.save_again(unread)
-    return bool(rows) and not await _still_unread(ledger_state, (unread | rows) - stranded.replaced)
+    rows = await single_copies.save_stranded(unread)
+    return bool(rows) and not await _still_unread(ledger_state, (unread | rows) - single_copies.replaced)
 
 
 async def _still_unread(ledger_state: LedgerState, unread: BatchSet) -> BatchSet:

@@ -44,6 +44,7 @@ class SingleCopies:
     def __init__(self, host: Host, ledger_state: LedgerState, edge_log: LogClient) -> None:
         self._host, self._ledger_state, self._edge_log = host, ledger_state, edge_log
         ledger_state.join.columns.of(_has_rows_alone, bool)
+        self.replaced = BatchSet()  # Batches whose rows `save_stranded` has saved under another id.
         self._seen = BatchSet()  # Those that were on one node at the last look.
         self._place: Place | None = None  # No sender held pixels of frames before it then.
         self._read = BatchSet()  # The keys of `_hits`.
@@ -95,6 +96,26 @@ class SingleCopies:
                         await self._note(batch, records)
         self._tell_entries_by_epoch()
         return to_count if may_have_counted else to_count - unread
+
+    async def save_stranded(self, uncounted: BatchSet) -> BatchSet:
+        """Save the rows of those that wait for repair, which may have no room for pixels. Returns the new batches.
+
+        Such a batch may have been acknowledged, so no frame is called missing while its frames are uncounted.
+        """
+        holdings, new = [held for held in (await self._edge_log.holdings()).values() if held], BatchSet()
+        if sum(held.takes_rows for held in holdings) < 2:
+            return new
+        unread = of_kind(uncounted & BatchSet.union(held.alone for held in holdings), Kind.FRAMES)
+        until = self._host.now() + REPLACE_FOR_S
+        while unread and self._host.now() < until and (portion := await self._read_portion(unread)):
+            unread -= BatchSet.of(portion)
+            for run in sorted({records.run for records in portion.values()}):
+                tables = {batch: records for batch, records in portion.items() if records.run == run}
+                if not (saved := await self._save_rows(run, tables.values(), PORTION_WITHIN_S)):
+                    return new
+                new.add(saved)
+                self.replaced.update(BatchSet.of(tables))
+        return new
 
     async def _read_portion(self, wanted: BatchSet) -> dict[BatchId, Records]:
         """The tables of as many of these batches as one new batch of rows should hold."""
