@@ -30,8 +30,10 @@ from beamloop.ledger.data_sets import (
 )
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
+from beamloop.model.tags import MAX_TAGS
 from beamloop.net.epoch_store import EpochStore
 
+_TAG_BYTES = MAX_TAGS // 8 + 1  # Frames without a tag have a bit too.
 FACTS = np.dtype(
     [
         ("version", "<u8"),  # `version_digest`.
@@ -42,8 +44,8 @@ FACTS = np.dtype(
         ("labels", "<u4"),  # A digest of its tags' names.
         ("left_out", "<u4"),  # A digest of the stretches that are left out. 0 if there is none.
         ("first_cell", "<u4"),  # A digest of the cell file with which it began.
-        ("included_tags", "<u2"),  # A bit for each of its tags that has such frames.
-        ("indexed_tags", "<u2"),
+        ("included_tags", "u1", _TAG_BYTES),  # A bit for each of its tags that has such frames.
+        ("indexed_tags", "u1", _TAG_BYTES),
         ("has_indexed", "?"),
         ("has_unrefined", "?"),  # Hits without an outcome.
         ("has_unanswered", "?"),  # Those, or screened frames without one.
@@ -115,7 +117,10 @@ class DataSet:
     def has_tagged(self, tag: str, column: str) -> bool:
         """Whether any frame has this tag. `column` is `included_tags` or `indexed_tags`."""
         return any(
-            (self.facts[column][self.facts["labels"] == digest] & 1 << labels.index(tag)).any()
+            (
+                self.facts[column][self.facts["labels"] == digest, (bit := labels.index(tag)) // 8]
+                & 1 << bit % 8
+            ).any()
             for digest, labels in self.labels.items()
             if tag in labels
         )
@@ -254,13 +259,14 @@ def _kind_without(ignored: frozenset[str]) -> Callable[[EpochEntries], int]:
     return kind
 
 
-def _facts(epoch_entries: EpochEntries) -> tuple[int, ...]:
+def _facts(epoch_entries: EpochEntries) -> tuple[int | tuple[int, ...], ...]:
     epoch, totals, left_out = epoch_entries.epoch, epoch_entries.totals, epoch_entries.left_out
     if epoch.kind != "steady" or epoch_entries.sparse:
         return (0,) * len(FACTS.descr)
-    included_tags, indexed_tags = (
-        sum(1 << tag for tag in np.flatnonzero(epoch_entries.tags.totals[:, count]).tolist())
-        for count in (INCLUDED, INDEXED)
+    has_any = np.zeros((8 * _TAG_BYTES, 4), bool)
+    has_any[: len(epoch_entries.tags.totals)] = epoch_entries.tags.totals > 0
+    included_tags, indexed_tags = map(
+        tuple, np.packbits(has_any.T[[INCLUDED, INDEXED]], 1, "little").tolist()
     )
     return (
         version_digest(epoch_entries),

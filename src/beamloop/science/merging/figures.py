@@ -8,6 +8,7 @@ from scipy.optimize import isotonic_regression
 
 from beamloop.model.completeness import Aim
 from beamloop.model.quality import USEFUL_CC_HALF, MergedShell, Quality
+from beamloop.model.tags import MOST_JUDGED_TAGS
 from beamloop.science.merging.difference import difference
 from beamloop.science.merging.merge import Merge, Merged, median_resolution_a
 from beamloop.science.merging.reference import Reference
@@ -116,10 +117,15 @@ def quality(merge: Merge, aim: Aim | None = None, tag: int | None = None) -> Qua
         ],
         aimed_a,
         reference.symmetry_holds and meets_aim,
-        [difference(merge, *pair) for pair in combinations(sorted(merge.sums), 2)],
+        [difference(merge, *pair) for pair in _pairs(sorted(merge.sums))],
         meets_aim,
         _crystals_needed(halves, aimed_a, crystals + int(tally[1])),
     )
+
+
+def _pairs(tags: list[int]) -> list[tuple[int, int]]:
+    """Many tags are compared only with the first. One more may stand for the frames without a tag."""
+    return [it for it in combinations(tags, 2) if len(tags) <= MOST_JUDGED_TAGS + 1 or it[0] == tags[0]]
 
 
 def _crystals_needed(halves: _Halves, resolution_a: float, crystals: int) -> int | None:
