@@ -78,18 +78,18 @@ def test_work_that_waits_for_its_turn_can_time_out_and_be_cancelled():
         try:
             with pytest.raises(TimeoutError):
                 async with asyncio.timeout(0.2):
-                    work_for(0.1)
+                    work_for(0.3)
                     await asyncio.sleep(0)
-            work_for(0.1)
+            work_for(0.3)
             await asyncio.sleep(0)
         finally:
             ended.append(world.now())
 
     async def story():
         task = asyncio.create_task(SpareTime(world.host("ledger"), Router()).run(work()))
-        await asyncio.sleep(0.4)
+        await asyncio.sleep(0.8)
         task.cancel()
         await asyncio.wait([task])
-        assert task.cancelled() and ended == [pytest.approx(0.4)]
+        assert task.cancelled() and ended == [pytest.approx(0.8)]
 
     world.run(story())
