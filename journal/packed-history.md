@@ -37,8 +37,8 @@ have restored the store from entries that no edge node held. Now the file can on
 
 ## Figures
 
-`python -m benchmarks.system.old_control_plane` makes up the history of a hold, in the control log and in three etcd members, and runs
-two agents and three edge nodes on it. It has no ledger. These runs had four shared cores of a machine that was running all tests.
+A benchmark, which has since become part of `benchmarks.ledger.many_epochs`, made up the history of a hold, in the control log and in three etcd members, and ran
+two agents and three edge nodes on it. It had no ledger. These runs had four shared cores of a machine that was running all tests.
 
 | | 2,100 epochs | 21,700 |
 |---|---|---|
