@@ -32,7 +32,10 @@ HALT_AFTER_S = 1.0
 
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex`, `leave_out`, `take_back` and `withdraw` is given."""
+    """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex`, `leave_out`, `take_back` and `withdraw` is given.
+
+    A `note` may go with any of them, or stand alone.
+    """
 
     id: str
     epoch: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)]  # The one that the sender believes is current.
@@ -56,11 +59,21 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     )
     leave_out: LeaveOut | None = None
     take_back: Annotated[int, msgspec.Meta(ge=1, le=2**62)] | None = None  # The number of an exclusion.
+    note: Annotated[str, msgspec.Meta(max_length=1000)] = ""  # For the logbook, such as why a move was made.
 
     @property
     def edits_data_sets(self) -> bool:
-        """Such a command moves nothing, ends no epoch and no trial, and gets no `order`. Its `epoch` is ignored."""
         return bool(self.leave_out or self.take_back)
+
+    @property
+    def is_note(self) -> bool:
+        acts = self.set or self.step or self.stop or self.confirm or self.reindex or self.withdraw
+        return bool(self.note) and not (acts or self.edits_data_sets)
+
+    @property
+    def only_records(self) -> bool:
+        """Such a command moves nothing, ends no epoch and no trial, and gets no `order`. Its `epoch` is ignored."""
+        return self.edits_data_sets or self.is_note
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -87,3 +100,4 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     failure_code: FailureCode | None = None  # The kind of `failure`, which is for people and may be reworded.
     too_late: bool = False  # Of a stop: the move that it was to halt has reached its targets all the same.
     exclusion: int | None = None  # The number of the one that it made, or took back.
+    unix_s: float | None = None  # When it was decided, by the agent's clock. Release 0.6 did not say.
