@@ -41,6 +41,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
             )
         async with host.listen(node.second_address, router), asyncio.TaskGroup() as tasks:
             tasks.create_task(serve(guard, listener, tls))
+            tasks.create_task(services.watcher.run())
             tasks.create_task(trials.run())
             tasks.create_task(live.run())
             await services.run()

@@ -54,7 +54,6 @@ class Services:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self.broadcast.run())
                     tasks.create_task(self.monitor.run())
-                    tasks.create_task(self.watcher.run())
                     tasks.create_task(self.glimpse.run())
                     tasks.create_task(self.trial_store.follow())
                     await self.feed.run()
