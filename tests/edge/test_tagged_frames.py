@@ -10,7 +10,7 @@ from beamloop.edge.sending.periods import Periods
 from beamloop.edge.sending.send_order import SendOrder
 from beamloop.errors import InputError
 from beamloop.model.records import NO_TAG, ROW, RowFlag, sent_tags
-from beamloop.model.tags import Tagging
+from beamloop.model.tags import MAX_TAGS, Tagging
 from tests.edge.test_reducing_lanes import it, spotted  # noqa: F401
 from tests.science.frames import numbered
 from tests.storage.site import info_for
@@ -52,9 +52,9 @@ def test_a_pattern_by_slot_starts_again_with_each_train_and_one_by_frame_does_no
 @pytest.mark.parametrize(
     ("table", "words"),
     [
-        ({"names": ["on"], "by": "frame"}, "2 to 8 different"),
-        ({"names": ["on", "on"], "by": "frame"}, "2 to 8 different"),
-        ({"names": list("abcdefghi"), "by": "frame"}, "2 to 8 different"),
+        ({"names": ["on"], "by": "frame"}, f"2 to {MAX_TAGS} different"),
+        ({"names": ["on", "on"], "by": "frame"}, f"2 to {MAX_TAGS} different"),
+        ({"names": [f"t{n}" for n in range(MAX_TAGS + 1)], "by": "frame"}, f"2 to {MAX_TAGS} different"),
         ({"names": ["off", "on\n"], "by": "frame"}, "cannot name a tag"),
         ({"names": ["off", "untagged"], "by": "sender"}, "cannot name a tag"),
         ({"names": ["off", "on"]}, "needs `by`"),
