@@ -2,7 +2,7 @@
 
 import asyncio
 
-from beamloop.archive.losses import SAMPLE_BATCHES, _sample
+from beamloop.archive.losses import SAMPLE_BATCHES, Losses, _sample
 from beamloop.config.cluster import Node
 from beamloop.net.calls import Caller, Router
 from beamloop.net.centre_reports import AskCentre, CentreNodes, CentreReports, keep_reporting
@@ -105,6 +105,30 @@ def test_trimming_and_restarts_raise_no_alarm():
                 await site.beam(0.2)
                 assert not any(await asyncio.gather(*(alarms_of(site, it) for it in site.archives)))
         assert (await health_of(site, site.edges[0])).gauges["trimmed_bytes_total"]
+
+    site.world.run(story())
+
+
+def test_the_alarm_ends_as_soon_as_the_holders_answer_again_though_the_link_is_slow(monkeypatch):
+    site = site_with_a_ledger(archives=3)
+    monkeypatch.setattr(Losses, "measure", lambda *_: asyncio.sleep(30))
+
+    async def story():
+        await site.start()
+        await site.beam(4)
+        await asyncio.sleep(2)
+        for node in site.archives[1:]:
+            site.world.kill(node.name)
+        await asyncio.sleep(3)
+        (alarm,) = await alarms_of(site, site.archives[0])
+        assert "Start archive1, archive2" in alarm
+        for node in site.archives[1:]:
+            site.world.start(node.name)
+        for _ in range(40):
+            await asyncio.sleep(0.05)
+            alarms = await alarms_of(site, site.archives[0])
+            assert not any("folders back" in it for it in alarms)
+        assert not alarms
 
     site.world.run(story())
 

@@ -84,8 +84,12 @@ class Losses:
             frames_lost = round(float(np.mean(counts)) * len(lost))
             self._extent = Extent(lost, frames_lost, len(counts) == len(lost), min(places), max(places))
 
-    def alarms(self, silent: Sequence[str], now: float) -> Iterator[str]:
-        """`silent` are the edge and archive nodes that do not answer."""
+    def alarms(self, silent: Sequence[str], archived: BatchSet, now: float) -> Iterator[str]:
+        """`silent` are the edge and archive nodes that do not answer, and `archived` is what the others hold whole.
+
+        A node that has answered since the last look may have what was then missing.
+        """
+        lost = self._lost - archived
         if self._held_before and now < self._opened_empty_at + EMPTY_SHOWN_S:
             is_safe = self._has_looked and not (self._suspect or silent)
             outcome = " Nothing is lost: other nodes still hold them." * is_safe
@@ -93,10 +97,10 @@ class Losses:
                 f"archive: This node came back empty, and had held {self._held_before:,} batches.{outcome} Unless "
                 "its disk was replaced, put its folder on one that outlasts the batch job."
             )
-        if not self._lost:
+        if not lost:
             return
-        what = f"{len(self._lost):,} batches"
-        if (it := self._extent) and it.batches == self._lost:
+        what = f"{len(lost):,} batches"
+        if (it := self._extent) and it.batches == lost:
             what = (
                 f"{'' if it.is_exact else 'about '}{it.frames:,} frames in {what}, from frame {it.first[1]:,} of "
                 f"run {it.first[0]} to frame {it.last[1]:,} of run {it.last[0]},"

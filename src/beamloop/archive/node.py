@@ -116,6 +116,7 @@ class Archive:
             self._losses.opened(self.storage.log.batches, self._host.now())
             tasks.create_task(self._edges.run_each(self._serve))
             tasks.create_task(keep_trying(self._look_for_losses, LOOK_EVERY_S))
+            tasks.create_task(keep_trying(self._measure_losses, LOOK_EVERY_S))
             tasks.create_task(
                 keep_reporting(self._host, self._node, self._ledgers, self.health, self._losses.hear_earlier)
             )
@@ -156,10 +157,14 @@ class Archive:
             "round_trip_s": self._window.round_trip_s,
         }
         silent = [source.node.name for source in self._sources if not source.holdings]
-        if (backlog := at_edge - self._whole.take(self._held()).twice) or not silent:  # Or it is not known.
+        held = self._whole.take(self._held())
+        if (backlog := at_edge - held.twice) or not silent:  # Or it is not known.
             gauges["backlog_batches"] = len(backlog)
         silent_peers = [name for name, peer in self.storage.peers.by_name.items() if not peer.answering]
-        alarms = [*self._losses.alarms(silent_peers + silent, self._host.now()), *self.storage.alarms()]
+        alarms = [
+            *self._losses.alarms(silent_peers + silent, held.once, self._host.now()),
+            *self.storage.alarms(),
+        ]
         alarms += self._paths.alarms()
         if len(racks := {*self._racks().values()}) == 1 and self.storage.peers.by_name:
             alarms.append(
@@ -178,13 +183,16 @@ class Archive:
         peers = self.storage.peers
         if any(peer.believed and not peer.holdings for peer in peers.by_name.values()):
             return  # It may be starting together with this node.
-        edges = [(source.pixels, source.holdings) for source in self._sources if source.holdings]
+        edges = [source.holdings for source in self._sources if source.holdings]
         archived = [self._whole.take(self._held()).once, self.storage.log.whole]
-        self._losses.look([holdings for _, holdings in edges], archived)
+        self._losses.look(edges, archived)
         all_answer = len(edges) == len(self._sources) and all(it.answering for it in peers.by_name.values())
         is_sound = not (self.storage.log.hung or self.storage.log.failed)
         self._pixels_lost = self._losses.settled if all_answer and is_sound else None
-        await self._losses.measure(edges)
+
+    async def _measure_losses(self) -> None:
+        """On a full link this takes seconds, and the looks must go on meanwhile."""
+        await self._losses.measure([(it.pixels, it.holdings) for it in self._sources if it.holdings])
 
     def _held(self) -> dict[str, BatchSet]:
         holdings = {node.name: one.whole for node, one in self.storage.peers.answering()}
