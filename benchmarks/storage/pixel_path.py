@@ -7,7 +7,8 @@ Without --hits-per-s, lanes send as fast as they are acknowledged. With it they 
 carries half as much again as the last. With --beforehand, lanes send records that were made before the clock started.
 With --cores, each edge node and its lanes get so many, and the archive gets the rest. The archive checks the pixels
 that it is given and keeps only their tables, unless --keep is given. Without an archive the edge is told that all is
-archived, so that it trims. --edges and --archives count machines, and --logs and --archive-logs the nodes on each.
+archived, so that it trims. With --kill-s, the first edge node is killed so long after the warm-up, and its lanes go on.
+--edges and --archives count machines, and --logs and --archive-logs the nodes on each.
 
 The warm-up counts only for the checks. It should last until the edge trims: before that, all its memory is fresh.
 Afterwards each offered frame must be acknowledged, and each acknowledged one must lie on two edge machines and two of
@@ -207,14 +208,21 @@ class ArchiveWatch:
         host, self._cluster = host_in(cluster, "benchmark"), cluster
         self._callers = {node: Caller(host, node.address) for node in cluster.node if node.address}
         self._proof = host.membership.archive_proof
-        self._lacking, self.lags_s = deque(), [0.0]
+        self._lacking, self.lags_s, self.dead = deque(), [0.0], set()
 
     @property
     def behind(self):
         return bool(self._lacking)
 
     async def _ask(self, role):
-        return [await ask_holdings(self._callers[it], it, 10) for it in self._cluster.nodes(role)]
+        return [await ask_holdings(self._callers[it], it, 10) for it in self._live(role)]
+
+    def _live(self, role):
+        return [node for node in self._cluster.nodes(role) if node.name not in self.dead]
+
+    async def lacks_second_copies(self):
+        held = [it.batches for it in await self._ask("edge")]
+        return bool(BatchSet.union(held) - held_twice(held))
 
     async def run(self):
         while True:
@@ -227,7 +235,7 @@ class ArchiveWatch:
                     self._lacking.popleft()
                 self.lags_s.append(time.monotonic() - (self._lacking[0][0] if self._lacking else began))
             else:
-                for node, told in zip(self._cluster.nodes("edge"), edges, strict=True):
+                for node, told in zip(self._live("edge"), edges, strict=False):
                     question = AskHoldings(at_edge, told.clock_s, self._proof(node.name, told.clock_s))
                     await ask_holdings(self._callers[node], node, 10, question)
             await asyncio.sleep(0.1)
@@ -261,13 +269,20 @@ async def measure(cluster_file, options):
                 }
 
             before, watch.lags_s = times_s(), [0.0]
-            await asyncio.sleep(options.seconds)
+            if options.kill_s:
+                watch.dead.add("edge0")
+                del pids["edge0"]
+                await asyncio.sleep(options.kill_s)
+                await supervisor.stop("edge0", kill=True)
+            await asyncio.sleep(options.seconds - options.kill_s)
             used = {name: after - before[name] for name, after in times_s().items()}
             lanes = await asyncio.gather(*lanes)
         deadline = time.monotonic() + DRAIN_S
         await asyncio.sleep(0.3)
         while watch.behind and time.monotonic() < deadline and not watching.done():
             await asyncio.sleep(0.1)
+        while options.kill_s and await watch.lacks_second_copies() and time.monotonic() < deadline:
+            await asyncio.sleep(0.5)
         if watching.done():
             watching.result()
         watching.cancel()
@@ -301,7 +316,8 @@ def report(folder, cluster, options, lanes, used, lag_s):
         held = defaultdict(lambda: np.zeros(frames.shape, bool))
         for node in cluster.nodes(role):
             rows = rows_on(folder_of(cluster, node.name), role == "edge" or options.keep)
-            held[node.machine] |= np.isin(frames, rows["frame"])
+            if node.name != "edge0" or not options.kill_s:  # Repair must have made up for it.
+                held[node.machine] |= np.isin(frames, rows["frame"])
             hit_bytes = rows["pixel_bytes"].sum() / hit(rows["frame"]).sum()
             if wrong := ((rows["flags"] & RowFlag.HIT.value > 0) & ~hit(rows["frame"])).sum():
                 faults.append(f"{wrong} blanks are hits on {node.name}")
@@ -358,7 +374,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     defaults = {"side": 2048, "hits": 0.6, "seconds": 10.0, "hits-per-s": 0.0, "cores": 0, "disk-gib": 6.0}
     defaults |= {"edges": 2, "lanes-per-edge": 2, "archives": 2, "blocks-in-flight": 24}
-    defaults |= {"warm-up-s": 6.0, "logs": 1, "archive-logs": 1, "threads": 0}
+    defaults |= {"warm-up-s": 6.0, "logs": 1, "archive-logs": 1, "threads": 0, "kill-s": 0.0}
     for option, default in {
         **defaults,
         "seed": random.randrange(10**9),
