@@ -19,6 +19,7 @@ from beamloop.net.transport.bulk import BulkConnection
 from beamloop.net.transport.channel import Channel, open_tls
 from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.trust.credentials import Credentials, make_credentials
+from beamloop.sim.virtual import World
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import CopyBatches
 from tests.net.test_hosts import EchoForTest, echo_router, run  # noqa: F401
@@ -167,3 +168,15 @@ def test_large_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm
                 assert corruption_alarms()
 
     run(story)
+
+
+def test_a_bulk_call_s_time_begins_when_those_before_it_are_answered():
+    world = World()
+
+    async def story():
+        async with world.host("server").listen("server:1", echo_router()):
+            with closing(Caller(world.host("client"), "server:1", bulk=True)) as caller:
+                calls = (caller.call(EchoForTest(0, it), EchoForTest, timeout_s=5) for it in (9, 4, 8, 14))
+                return [type(it) for it in await asyncio.gather(*calls, return_exceptions=True)]
+
+    assert world.run(story()) == [Unreachable, EchoForTest, EchoForTest, Unreachable]

@@ -8,8 +8,11 @@ import pytest
 
 from beamloop.errors import Unreachable
 from beamloop.model.records import BatchId, Kind, Records
+from beamloop.sim.virtual.network import VirtualConnection
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
+from beamloop.storage.protocol import Followed
+from beamloop.storage.writer import Writer
 from tests.storage.site import Site, pixels_of, records_for
 
 CONTROL_LOG = Records(Kind.CONTROL_LOG, 0, np.frombuffer(b"the map", np.uint8), np.empty(0, np.uint8))
@@ -110,3 +113,33 @@ def test_nodes_that_were_dialled_at_different_times_deliver_together():
     site.world.run(story())
     gaps_s = [min(abs(one - other) for other in times["edge0"]) for one in times["edge1"]]
     assert len(gaps_s) > 10 and np.median(gaps_s) < 0.01
+
+
+def test_a_follower_on_a_full_network_gets_rows_that_come_again_for_few_bytes(monkeypatch):
+    site, sent_bytes, send = Site(edges=2), [], VirtualConnection.send
+    records = records_for(0, 60)
+    records.rows["signal"], records.rows["checksum"] = np.random.default_rng(0).integers(
+        1 << 30, size=(2, 60)
+    )
+
+    def counted(connection, message, *payload, **call):
+        if isinstance(message, Followed) and payload:
+            sent_bytes.append(sum(map(len, payload)))
+        send(connection, message, *payload, **call)
+
+    monkeypatch.setattr(VirtualConnection, "send", counted)
+    monkeypatch.setattr(Writer, "narrow", True)
+
+    async def story():
+        await site.start()
+        host = site.world.host("ledger")
+        async with aclosing(follow(host, site.edges[0], BatchSet())) as deliveries:
+            for kind in Kind.ROWS, Kind.FRAMES:
+                bulk = records.bulk if kind == Kind.FRAMES else b""
+                await LogClient(host, site.edges).save(Records(kind, 1, records.rows, records.details, bulk))
+                while not (batches := (await anext(deliveries)).batches):
+                    pass
+                assert [it.rows.tobytes() for _, it in batches] == [records.rows.tobytes()]
+
+    site.world.run(story())
+    assert len(sent_bytes) == 2 and sent_bytes[0] > 400 and sent_bytes[1] < 120

@@ -122,6 +122,7 @@ class Caller:
         self._reader: asyncio.Task[None] | None = None
         self._numbers = itertools.cycle(range(1, 1 << 16))
         self._waiting: dict[int, asyncio.Future[Packet | Unreachable]] = {}
+        self._limits: dict[int, tuple[asyncio.Timeout, float]] = {}  # Of bulk calls, oldest first.
         self._heard_at = 0.0
 
     @property
@@ -137,10 +138,12 @@ class Caller:
         number, began = next(self._numbers), self._host.now()
         connection = None
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as limit:
                 connection = await self._connected()
                 answer: asyncio.Future[Packet | Unreachable] = asyncio.get_running_loop().create_future()
                 self._waiting[number] = answer
+                if self._bulk:
+                    self._limits[number] = limit, timeout_s
                 connection.send(request, *payload, call=number)
                 packet = await answer
         except TimeoutError:
@@ -150,6 +153,7 @@ class Caller:
             raise Unreachable(f"{self.address} did not answer within {timeout_s:g} s.") from None
         finally:
             self._waiting.pop(number, None)
+            self._limits.pop(number, None)
         if isinstance(packet, Unreachable):
             raise packet
         return packet
@@ -171,6 +175,13 @@ class Caller:
                 self._reader = asyncio.create_task(self._read(self._connection))
             return self._connection
 
+    def _restart_limits_after(self, answered: int) -> None:
+        """Pixels cross one call after another, so a call's time begins when those before it are answered."""
+        now = asyncio.get_running_loop().time()
+        for _, (limit, timeout_s) in itertools.dropwhile(lambda it: it[0] != answered, self._limits.items()):
+            if not limit.expired() and (limit.when() or now) < now + 0.9 * timeout_s:
+                limit.reschedule(now + timeout_s)
+
     async def _read(self, connection: Connection) -> None:
         try:
             while True:
@@ -178,6 +189,7 @@ class Caller:
                 self._heard_at = self._host.now()
                 if (answer := self._waiting.get(packet.call)) and not answer.done():
                     answer.set_result(packet)
+                    self._restart_limits_after(packet.call)
         except Unreachable:
             self.close()
 

@@ -27,6 +27,7 @@ from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
 from beamloop.net.scheduling import thread_times_s
 from beamloop.net.transport.bulk import BulkConnection
 from beamloop.net.transport.channel import Channel, open_tls
+from beamloop.net.transport.pacing import Pace, Pacer
 from beamloop.net.transport.sockets import (
     is_loopback,
     is_own,
@@ -71,6 +72,7 @@ class RealHost:
         if credentials:
             _ = credentials.secrets  # A missing one is named now, and not at the first connection.
         self._threads = ThreadPoolExecutor(_THREADS, "offload")
+        self._paces_of_copies: list[Pace] = []
         self._complained_at = float("-inf")
 
     @cached_property
@@ -137,7 +139,7 @@ class RealHost:
                     )
                     self.membership.meet(address, badge, self.now())
                     if bulk:
-                        return BulkConnection(address, await _channel(sock, tls, listening=False))
+                        return await self._open_bulk(address, sock, tls, listening=False)
                     stream = (
                         sending.SendingConnection(address, sock) if sending else StreamConnection(address)
                     )
@@ -216,11 +218,20 @@ class RealHost:
         connection: Connection
         if transport.bulk:
             await self._load_loops()
-            connection = BulkConnection(peer, await _channel(sock, tls, listening=True))
+            connection = await self._open_bulk(peer, sock, tls, listening=True)
         else:
             connection = stream = StreamConnection(peer)
             await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, sock.dup(), ssl=tls)
         return connection if rank == Trust.HUTCH else Restricted(connection, rank)
+
+    async def _open_bulk(
+        self, peer: str, sock: socket.socket, tls: ssl.SSLContext | None, *, listening: bool
+    ) -> BulkConnection:
+        """Pixels that a listener sends were pulled by the archive, and those that are sent within a site are copies."""
+        channel = await open_tls(sock.dup(), tls, listening=listening) if tls else Channel(sock.dup())
+        is_paced = listening or peer not in self._far
+        pacer = Pacer(channel.socket, self._paces_of_copies, of_pulls=listening) if is_paced else None
+        return BulkConnection(peer, channel, pacer=pacer)
 
     async def _load_loops(self) -> None:
         if not compiled.loops:
@@ -233,10 +244,6 @@ class RealHost:
         if refused and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
             self._complained_at = self.now()
             log.warning("turned away %s: %s", peer, error)
-
-
-async def _channel(sock: socket.socket, tls: ssl.SSLContext | None, *, listening: bool) -> Channel:
-    return await open_tls(sock.dup(), tls, listening=listening) if tls else Channel(sock.dup())
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -5,6 +5,9 @@ from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
 from typing import NamedTuple
 
+import zstandard
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Node
 from beamloop.config.members import Stage
 from beamloop.errors import BeamloopError, Corrupt, Refused
@@ -63,14 +66,21 @@ async def follow_unparsed(
     host: Host, node: Node, request: FollowLog
 ) -> AsyncGenerator[tuple[memoryview, bool], None]:
     """As `follow`, with each delivery's batches as they lie in the packet."""
-    async with session(host, node.address, request) as connection:
+    expander = zstandard.ZstdDecompressor().decompressobj()
+    async with session(host, node.address, replace(request, expands=True)) as connection:
         while True:
             packet = await receive_within(connection, SILENCE_S)
             followed = expect(packet, Followed)
             require_name(node, followed.name)
             if node.role == "edge":
                 host.membership.members.learn(followed.members)
-            yield packet.payload, followed.caught_up
+            try:
+                payload = (
+                    memoryview(expander.decompress(packet.payload)) if followed.compressed else packet.payload
+                )
+            except zstandard.ZstdError as error:
+                raise Corrupt(f"The compressed batches of {node.name} are damaged: {error}") from None
+            yield payload, followed.caught_up
 
 
 class LogClient:

@@ -1,7 +1,15 @@
-"""Sending a log to one follower: new batches at once, older ones in between, and each of them once."""
+"""Sending a log to one follower: new batches at once, older ones in between, and each of them once.
+
+On a full network, a frame's rows and peaks are in the log twice: once ahead of their pixels, and once with them.
+One compressed stream for the whole session then sends the repeats almost for free.
+"""
 
 import asyncio
+from collections.abc import Callable
+from functools import cached_property
 from typing import NoReturn
+
+import zstandard
 
 from beamloop.config.members import MemberList
 from beamloop.net.host import Connection
@@ -13,6 +21,7 @@ from beamloop.storage.streams import of_streams, stream_kind
 
 MAX_LIVE_BYTES = 16 << 20  # A follower that is further behind gets the rest from the disk.
 BACKLOG_CHUNK_BYTES = 1 << 20
+_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, window_log=22, hash_log=18)
 
 
 def until_next_delivery_s(unix_s: float, pause_s: float) -> float:
@@ -24,7 +33,8 @@ def until_next_delivery_s(unix_s: float, pause_s: float) -> float:
 
 
 class Feed:
-    def __init__(self, name: str, log: Log, request: FollowLog) -> None:
+    def __init__(self, name: str, log: Log, request: FollowLog, is_narrow: Callable[[], bool]) -> None:
+        self._compresses = is_narrow if request.expands else lambda: False
         self._name, self._log = name, log
         self._kinds, self._pause_s = request.kinds, request.pause_s
         self._done = request.have
@@ -43,10 +53,14 @@ class Feed:
                     batches += await self._take_old(backlog)
                 known = self._log.host.membership.members.known
                 news, self._told = (None if known == self._told else known), known
-                connection.send(
-                    Followed(self._name, caught_up=not backlog, members=news),
-                    *(part for batch in batches for part in batch.stored),
-                )
+                parts = [part for batch in batches for part in batch.stored]
+                if compressed := bool(parts) and self._compresses():
+                    stream = self._compressor
+                    parts = [
+                        stream.compress(b"".join(parts)),
+                        stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK),
+                    ]
+                connection.send(Followed(self._name, not backlog, news, compressed), *parts)
                 if not backlog:
                     await asyncio.sleep(until_next_delivery_s(self._log.host.unix_time(), self._pause_s))
                     heartbeat = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._arrived.set)
@@ -54,6 +68,10 @@ class Feed:
                     heartbeat.cancel()
         finally:
             self._log.listeners.remove(self._hear)
+
+    @cached_property
+    def _compressor(self) -> "zstandard.ZstdCompressionObj":
+        return zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj()
 
     def _follows(self, stream: int) -> bool:
         return stream_kind(stream) in self._kinds

@@ -133,6 +133,7 @@ class FollowLog(Message, frozen=True):
     have: BatchSet
     kinds: tuple[Kind, ...]
     pause_s: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    expands: bool = False  # It takes deliveries that are `compressed`.
 
 
 class Followed(Message, frozen=True):
@@ -141,6 +142,7 @@ class Followed(Message, frozen=True):
     name: str  # Of the node that answers.
     caught_up: bool
     members: MemberList | None = None  # Whenever it differs from what this session was last told.
+    compressed: bool = False  # The payload continues the one zstd frame of this session.
 
 
 class AskRange(Message, frozen=True):

@@ -61,6 +61,7 @@ TIME_LEFT_ALARM_S = 900.0
 READERS_WAIT_S = 0.1
 READERS_SHARE, LONGEST_REST_S = 1 / 8, 4.0  # The share is of what second copies get.
 PULL_WAITS_S = 1.0  # At most, for second copies that are late.
+COMPRESS_FOR_S = 10.0  # Followers get compressed deliveries for so long after the network was last full.
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
 
@@ -91,7 +92,7 @@ class Storage:
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
-        self._slow_pull_at = self._unproven_at = self._readers_rest_until = -math.inf
+        self._slow_pull_at = self._unproven_at = self._narrow_at = self._readers_rest_until = -math.inf
         self._lost_pixels = LostPixels(host)
         self.earlier: EarlierCopies | None = None
         self.settings_generation: Callable[[], int] = lambda: 0  # For `Copied`.
@@ -316,4 +317,10 @@ class Storage:
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:
-        await Feed(self._node.name, self.log, request).serve(connection)
+        await Feed(self._node.name, self.log, request, self._is_narrow).serve(connection)
+
+    def _is_narrow(self) -> bool:
+        """Whether the second copies of any node have lately had to wait for the network."""
+        if self.writer.narrow or any(it.narrow for _, it in self.peers.answering()):
+            self._narrow_at = self._host.now()
+        return self._host.now() < self._narrow_at + COMPRESS_FOR_S

@@ -22,6 +22,7 @@ from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Digest
 from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
+from beamloop.net.transport.pacing import Pacer
 from beamloop.net.transport.sockets import AT_ONCE_BYTES, path_is_free, undelivered_bytes
 from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 
@@ -40,7 +41,9 @@ _LINGER_S = 5.0
 class BulkConnection:
     """It takes over the channel. Its state belongs to the event loop. `Host.listen` explains `digest`."""
 
-    def __init__(self, peer: str, channel: Channel, digest: Digest | None = None) -> None:
+    def __init__(
+        self, peer: str, channel: Channel, digest: Digest | None = None, pacer: Pacer | None = None
+    ) -> None:
         self._loops: Any = compiled.loops
         self._loop, self._peer, self._channel, self._digest = (
             asyncio.get_running_loop(),
@@ -48,7 +51,7 @@ class BulkConnection:
             channel,
             digest,
         )
-        self._inbox, self._sent = Inbox(), asyncio.Event()
+        self._inbox, self._sent, self._pacer = Inbox(), asyncio.Event(), pacer
         self._queued: list[memoryview] = []
         self._unsent_bytes = 0
         self._given: deque[tuple[float, int]] = deque(
@@ -78,6 +81,8 @@ class BulkConnection:
             return
         pieces = wire.encode(message, payload, call)
         self._given.append((time.monotonic(), size_bytes := sum(map(len, pieces))))
+        if self._pacer:
+            self._pacer.note_sent()
         if not self._unsent_bytes and size_bytes <= AT_ONCE_BYTES:
             pieces = [memoryview(self._channel.send_at_once(b"".join(pieces)))]
         if size_bytes := sum(map(len, pieces)):
@@ -107,6 +112,8 @@ class BulkConnection:
         self._inbox.end(reason)
         self._sent.set()
         self._arrived.clear()
+        if self._pacer:
+            self._pacer.close()
         self._thread.shutdown(wait=False)
         if self._unsent_bytes:
             self._write_queued()

@@ -10,6 +10,8 @@ import socket
 import struct
 import sys
 import termios
+from contextlib import suppress
+from typing import NamedTuple
 
 from beamloop.config.api import names_loopback
 from beamloop.errors import InputError
@@ -18,8 +20,10 @@ from beamloop.model.addresses import is_host, split_address
 log = logging.getLogger(__name__)
 
 FRAME_BUFFER_BYTES = 2 << 20
-# Of Linux's `tcp_info`: the segment size, the segments in flight, the unsent bytes and the peer's window.
-_TCP_INFO = struct.Struct("16xI4xI116xI80xI")
+# Of Linux's `tcp_info`: the segment size, the segments in flight, the round trip, the acknowledged bytes, the unsent
+# bytes, the quickest round trip and the peer's window.
+_TCP_INFO = struct.Struct("16xI4xI40xI48xQ16xII76xI")
+_SO_MAX_PACING_RATE = 47
 _EVERY_INTERFACE = "0.0.0.0"
 AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking a thread, or winning the GIL back.
 
@@ -95,20 +99,48 @@ def tune(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+class Delivery(NamedTuple):
+    """What TCP knows of a connection's path."""
+
+    delivered_bytes: int  # Since it was opened.
+    queue_s: (
+        float  # How much longer a round trip takes than the quickest did. 0 if the peer reads too slowly.
+    )
+    packet_bytes: int
+    is_backlogged: bool  # It has not delivered all that it was given.
+    waits_for_peer: bool  # The peer reads too slowly.
+
+
+def delivery_of(sock: socket.socket) -> Delivery | None:
+    """None if that is not known."""
+    try:
+        info = _TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+    except (OSError, struct.error):
+        return None
+    packet_bytes, in_flight, round_trip_us, delivered_bytes, unsent_bytes, least_us, window_bytes = info
+    waits_for_peer = window_bytes < (in_flight + 1) * packet_bytes
+    queue_s = 0.0 if waits_for_peer else max(round_trip_us - least_us, 0) / 1e6
+    # The peer may put off its acknowledgement of the last two packets.
+    return Delivery(
+        delivered_bytes, queue_s, packet_bytes, bool(unsent_bytes or in_flight > 2), waits_for_peer
+    )
+
+
 def path_is_free(sock: socket.socket) -> bool:
     """Whether the network holds nothing up: it has delivered what it was given, or the peer reads too slowly.
 
     False if that is not known.
     """
-    try:
-        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        segment_bytes, in_flight, unsent_bytes, window_bytes = _TCP_INFO.unpack(info)
-    except (OSError, struct.error):
-        return False
-    delivered = (
-        not unsent_bytes and in_flight <= 2
-    )  # The peer may put off its acknowledgement of the last two.
-    return bool(delivered or window_bytes < (in_flight + 1) * segment_bytes)
+    delivery = delivery_of(sock)
+    return delivery is not None and (delivery.waits_for_peer or not delivery.is_backlogged)
+
+
+def set_pace(sock: socket.socket, bytes_per_s: float) -> None:
+    """The kernel sends no faster than this."""
+    with suppress(OSError):
+        sock.setsockopt(
+            socket.SOL_SOCKET, _SO_MAX_PACING_RATE, struct.pack("Q", int(min(bytes_per_s, 2**64 - 1)))
+        )
 
 
 def undelivered_bytes(sock: socket.socket) -> float:

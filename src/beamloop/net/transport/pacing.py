@@ -1,0 +1,115 @@
+"""Keeps the queue of a full network short, so that rows and commands neither wait behind pixels nor are lost with them.
+
+TCP fills the bottleneck's queue until packets are dropped, and a small packet that is dropped costs 0.2 s or more.
+So a connection that carries pixels watches its round trip, and has the kernel pace it while that shows a queue.
+All other connections then get what they need first. The archive's pulls aim at a shorter queue than second copies
+do, so they give way to those as well. journal/a-share-for-rows.md has the figures.
+"""
+
+import asyncio
+import math
+import socket
+import time
+from collections import deque
+
+from beamloop.net.transport.sockets import Delivery, delivery_of, set_pace
+
+COPIES_QUEUE_S, PULLS_QUEUE_S = 0.02, 0.005
+# Pixels keep this share of the most that they got from the full path. So no delay that others cause stops them.
+COPIES_LEAST_SHARE, PULLS_LEAST_SHARE = 0.5, 0.05
+BEST_FADES_IN_S = 1.0
+SAMPLE_EVERY_S = 0.02
+SAMPLES_FILTERED = (
+    4  # The least of so many round trips counts, since late acknowledgements only ever add time.
+)
+GAIN = 0.1  # The pace is so much above the path's rate without a queue, and below it with twice the queue aimed at.
+RATE_FOLLOWS_IN_S = 0.3  # A difference that lasts so long is taken into that rate.
+HASTEN_AFTER_S, FREE_AFTER_S = (
+    0.5,
+    2.0,
+)  # Without a queue, the rate then doubles every 0.1 s, and then has no limit.
+
+
+class Pace:
+    """The bytes a second that one connection may send. No I/O."""
+
+    def __init__(self, aim_s: float, least_share: float) -> None:
+        self.bytes_per_s = math.inf
+        self._aim_s, self._least_share = aim_s, least_share
+        self._samples: deque[tuple[float, Delivery]] = deque(maxlen=2 * SAMPLES_FILTERED)
+        self._rate, self._best_per_s = math.inf, 0.0
+        self._queued_at = -math.inf
+
+    def is_limited(self, now: float) -> bool:
+        return now < self._queued_at + FREE_AFTER_S
+
+    def rest(self) -> None:
+        """The connection has nothing more to send."""
+        self._samples.clear()
+
+    def note(self, delivery: Delivery, now: float, *, gives_way: bool = True) -> None:
+        self._samples.append((now, delivery))
+        if not self.is_limited(now):
+            self.bytes_per_s, self._rate, self._best_per_s = math.inf, math.inf, 0.0
+        if len(self._samples) < SAMPLES_FILTERED:
+            return
+        (began, first), latest = self._samples[0], [it for _, it in self._samples][-SAMPLES_FILTERED:]
+        delivered_per_s = (delivery.delivered_bytes - first.delivered_bytes) / (now - began)
+        step_s = min(now - self._samples[-2][0], 2 * SAMPLE_EVERY_S)
+        queue_s = gives_way * min(it.queue_s for it in latest)
+        # A sender cannot do with less than two packets on their way.
+        aim_s = self._aim_s + min(2 * delivery.packet_bytes / self._rate, self._aim_s)
+        if queue_s > aim_s and delivered_per_s and delivery.is_backlogged:
+            self._rate = min(self._rate, 1.2 * delivered_per_s)
+            self._best_per_s = max(self._best_per_s, delivered_per_s)
+            if delivered_per_s < 0.9 * self._least_share * self._best_per_s:  # The path itself has narrowed.
+                self._best_per_s *= math.exp(-step_s / BEST_FADES_IN_S)
+        if self._rate == math.inf:
+            return
+        if queue_s > aim_s / 4:
+            self._queued_at = now
+        correction = max(GAIN * (1 - queue_s / aim_s), -0.5)
+        growth = 7.0 if now > self._queued_at + HASTEN_AFTER_S else correction / RATE_FOLLOWS_IN_S
+        least_per_s = self._least_share * self._best_per_s
+        self._rate = max(self._rate * math.exp(growth * step_s), least_per_s)
+        self.bytes_per_s = max(self._rate * (1 + correction), least_per_s)
+
+
+class Pacer:
+    """Samples one connection while it has bytes on their way, and tells the kernel its pace."""
+
+    def __init__(self, sock: socket.socket, copies: "list[Pace]", *, of_pulls: bool) -> None:
+        """`copies` are the paces of all the second copies that this process sends.
+
+        Pulls are paced only while one of those is. A queue on the link is the archive's own business.
+        """
+        self._socket, self._copies, self._of_pulls = sock, copies, of_pulls
+        self._loop = asyncio.get_running_loop()
+        self._timer: asyncio.TimerHandle | None = None
+        if of_pulls:
+            self._pace = Pace(PULLS_QUEUE_S, PULLS_LEAST_SHARE)
+        else:
+            copies.append(pace := Pace(COPIES_QUEUE_S, COPIES_LEAST_SHARE))
+            self._pace = pace
+
+    def note_sent(self) -> None:
+        self._timer = self._timer or self._loop.call_later(SAMPLE_EVERY_S, self._sample)
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if not self._of_pulls:
+            self._copies.remove(self._pace)
+
+    def _sample(self) -> None:
+        self._timer, now, before_per_s = None, time.monotonic(), self._pace.bytes_per_s
+        if not (delivery := delivery_of(self._socket)):
+            return
+        gives_way = not self._of_pulls or any(pace.is_limited(now) for pace in self._copies)
+        self._pace.note(delivery, now, gives_way=gives_way)
+        if self._pace.bytes_per_s != before_per_s:
+            set_pace(self._socket, self._pace.bytes_per_s)
+        if delivery.is_backlogged:
+            self.note_sent()
+        else:
+            self._pace.rest()
