@@ -93,10 +93,13 @@ class CommandLog:
                 )
             if command.withdraw:
                 raise Rejected("withdrawn", "Its sender withdrew it before it was decided.")
-            if command.edits_data_sets:
+            if command.only_records:
                 rules.check_after(command, turn)
-                reply = Reply("accepted", command.id)
-                return self._log(command, sender, reply, "settled", {}, exclusion=exclude(command)).reply
+                reply, exclusion = (
+                    Reply("accepted", command.id),
+                    None if command.is_note else exclude(command),
+                )
+                return self._log(command, sender, reply, "settled", {}, exclusion=exclusion).reply
             self._head.trial_lock.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
             if command.set or command.step:
@@ -283,6 +286,7 @@ class CommandLog:
                 targets,
                 reindexed=reindexed or {},
                 exclusion=exclusion,
+                unix_s=round(self._unix_time(), 3),
             )
         )
         return self._unwritten[-1]

@@ -65,7 +65,7 @@ class TrialLock(msgspec.Struct, frozen=True):
     def is_interrupted_by(self, command: Command) -> bool:
         if self.has_outlived(command):
             return False
-        return self.valid and not command.edits_data_sets and trial_behind(command.id) is None
+        return self.valid and not command.only_records and trial_behind(command.id) is None
 
     def after(self, command: Command, decision: int) -> "TrialLock":
         """Once this command has been decided, either way, under that number."""
