@@ -1,7 +1,7 @@
 """What a source hands to the gateway. A `key` names one arming of the detector, and ends in a slash and its number."""
 
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -58,6 +58,8 @@ class Image(NamedTuple):
     tag: int = NO_TAG  # Its place among the cluster file's `names`.
     # For pixels in the source's own memory, which it bounds itself. It is called once they are needed no more.
     give_back: Callable[[], object] | None = None
+    # The shot's own, by the cluster file's names. Each fits its type: an int of 64 bits, or a float.
+    values: Mapping[str, float] = {}
 
 
 Parsed = Start | Image | End | InputError

@@ -299,6 +299,7 @@ class Receiver:
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
         self._offered[id(info)], tags = block, [image.tag for image in images]
+        names = {name for image in images for name in image.values}
         settings = {it for image in images for it in image.jungfrau_settings}
         try:
             self._lane.offer(
@@ -306,6 +307,7 @@ class Receiver:
                 info,
                 Loan(partial(_assembled, frames) if Unassembled in map(type, frames) else frames),
                 tags=tags if min(tags) < NO_TAG else None,
+                values={name: [it.values.get(name) for it in images] for name in sorted(names)},
                 jungfrau_settings=tuple(settings),
                 taken_after=block.taken_after,
             )

@@ -37,7 +37,7 @@ class Runs:
     """Sorts frames into runs. A number that does not rise begins the next."""
 
     def __init__(self, cluster: Cluster, name: str) -> None:
-        self._detector, self._name = cluster.detector, name
+        self._detector, self._name, self._declared = cluster.detector, name, cluster.values
         self._tags = {tag: place for place, tag in enumerate(cluster.tags.names)}
         self._serial, self._first_number, self._last_number, self._first_time_s = 0, 0, math.inf, 0.0
 
@@ -94,7 +94,18 @@ class Runs:
         if not 0 <= (slot := operator.index(values.get("slot", 0))) < 1 << 16:
             raise ValueError(f"its slot is {slot}, and must be from 0 to 65,535.")
         dtype = np.dtype(np.float32) if frame.dtype.kind == "f" else frame.dtype.newbyteorder("=")
+        own, warnings = dict[str, float](), image.warnings
+        for name, of_type in self._declared.items():
+            try:
+                if (number := values.get(name)) is not None:
+                    own[name] = float(number) if of_type == "float" else int(np.int64(operator.index(number)))
+            except (TypeError, ValueError, OverflowError):  # It must not cost the frame.
+                warnings += (
+                    f"detector: the source gives a {name} that is no {of_type}. It is saved as missing.",
+                )
         return image._replace(
+            values=own,
+            warnings=warnings,
             pixels=np.array(frame, dtype, order="C").reshape(-1, frame.shape[-1]),
             slot=slot,
             monitor=_number(values.get("monitor")),
