@@ -32,14 +32,14 @@ class Bench:
     def free(self, place, slot):
         self.room[place] += slot >= 0
 
-    def send(self, port, index, first=1, flash=0):
+    def send(self, port, index, first=1, flash=0, pulse_id=0):
         ticks = round(((index + 1) * PERIOD_S + port * self.clock_lead_s) * TICKS_HZ)
         part = Part(1, 3, 16, (1, len(self.ports)), (1, 4), port, 0, first + index, index, 1, ticks, 0)
         part.file_index = self.file_index
         part = replace(part, **self.fields.get(port, {}))
         slot, self.room[port] = (0, self.room[port] - 1) if self.room[port] else (NO_ROOM, 0)
         try:
-            self.buffer.add(port, part, Arrival(slot, self.now, self.now, flash))
+            self.buffer.add(port, part, Arrival(slot, self.now, self.now, flash, pulse_id))
         except InputError as error:
             self.alarms.add(str(error))
 
@@ -212,6 +212,18 @@ def test_a_module_that_was_out_of_step_is_used_again_only_once_hits_show_that_it
     hits_with(bench, {}, 200, 601)
     assert masked_in(bench.images[600]) == {2}
     assert not any(image.warnings for image in bench.images[700:])
+
+
+@pytest.mark.parametrize(("n_ports", "late"), [(2, {0}), (4, {2, 3}), (4, {1}), (4, set())])
+def test_pulse_ids_show_a_module_that_is_out_of_step_from_the_first_frame_on(n_ports, late):
+    bench = Bench(n_ports)
+    for index in range(20):
+        for port in bench.ports:
+            bench.send(port, index, pulse_id=0 if late == {1} and port == 3 else 900 + index + (port in late))
+    bench.wait(1)
+    assert [(image.pulse_id, masked_in(image)) for image in bench.images] == [
+        (900 + n, late) for n in range(20)
+    ]
 
 
 @pytest.mark.xfail(strict=True, reason="Without hits, only the noise tells its parts from the right ones.")

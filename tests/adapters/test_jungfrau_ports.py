@@ -1,8 +1,11 @@
 """A port's own parts: its subscriber against a real libzmq, and what it sees in the pixels."""
 
+import os
 import socket
 import time
+from collections import defaultdict
 from contextlib import closing, contextmanager
+from random import Random
 
 import numpy as np
 import pytest
@@ -10,6 +13,7 @@ import zmq
 
 from beamloop.adapters.sls.flashes import Flashes
 from beamloop.adapters.sls.lockstep import Lockstep
+from beamloop.adapters.sls.ring import NO_ROOM, Layout, Ring
 from beamloop.adapters.sls.subscriber import Subscriber
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError
@@ -82,6 +86,41 @@ def test_a_socket_of_another_kind_is_refused_by_name(monkeypatch):
         monkeypatch.setattr(socket.socket, "setsockopt", lambda *_: None)
         with pytest.raises(InputError, match="no ZeroMQ publisher"):
             Subscriber(address)
+
+
+def rings(n_ports, n_slots):
+    """One for each port, as their processes have."""
+    first = Ring(Layout(n_ports, 4, n_slots, n_slots))
+    others = [Ring(first.layout, first.descriptor) for _ in range(n_ports - 1)]
+    os.close(first.descriptor)
+    return [first, *others]
+
+
+def take(ring, place, number):
+    if (slot := ring.slot_for(place, number)) >= 0:
+        assert not ring.lent[place, slot]
+        ring.lent[place, slot] = True
+    return slot
+
+
+def test_ports_that_are_far_apart_skip_the_same_frames_and_put_the_others_in_the_same_slots():
+    ports, random, slots, joined = rings(4, 64), Random(0), defaultdict(list), []
+    for step in range(3000):
+        for place, ring in enumerate(ports):
+            if (number := step - 9 * place) >= 0:
+                slots[number].append(take(ring, place, number % 500))  # The numbers are set back five times.
+        joined += [slot for slot in slots[step - 27][:1] if slot >= 0]
+        if step % 8 == 0:  # The lanes take half the rate, in any order.
+            for _ in range(min(4, len(joined))):
+                ports[0].lent[:, joined.pop(random.randrange(len(joined)))] = False
+    assert all(len(set(slots[number])) == 1 for number in range(3000))
+    assert 1450 < sum(slots[number][0] >= 0 for number in range(3000)) < 1600
+
+
+def test_a_full_port_whose_numbers_are_ahead_makes_no_other_skip():
+    *sound, ahead = rings(4, 8)
+    assert [take(ahead, 3, number) for number in range(20)][8:] == [NO_ROOM] * 12
+    assert all(ring.slot_for(place, number) >= 0 for number in range(20) for place, ring in enumerate(sound))
 
 
 class Module:

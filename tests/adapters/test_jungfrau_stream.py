@@ -75,7 +75,7 @@ class Hutch(Beamline):
     def start_gateway(self, name, first_lane, place=None):
         async def program(host):
             counters, pipes = self.cluster.instrument.counters, [bytearray() for _ in PORTS]
-            ring = Ring(Layout(len(PORTS), 256, BUFFER_FRAMES, 8, stride=len(counters)))
+            ring = Ring(Layout(len(PORTS), 256, BUFFER_FRAMES, 8, stride=len(counters), has_pulse_ids=True))
             os.close(ring.descriptor)
             ring.claim, ring.clear_at[:] = lambda place: True, math.inf
             ports = [PortReader(ring, port, pipes[port].extend, host.now) for port in PORTS]

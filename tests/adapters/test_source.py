@@ -95,11 +95,14 @@ def test_an_item_of_another_form_is_refused(item):
         messages_of(item)
 
 
-def test_a_large_frame_is_copied_whole_and_in_this_machine_s_byte_order():
-    pixels = np.arange(2051 * 1030, dtype=">i4").reshape(1030, 2051).T
-    _, image = messages_of((1, pixels))
+@pytest.mark.parametrize(("dtype", "turned"), [(">i4", True), ("<i4", False)])
+def test_a_large_frame_is_copied_whole_and_in_this_machine_s_byte_order(dtype, turned):
+    pixels = np.arange(1 + 2051 * 1030, dtype=dtype)[1:].reshape(1030, 2051)
+    _, image = messages_of((1, pixels := pixels.T if turned else pixels))
     assert (image.pixels.dtype, image.pixels.flags.c_contiguous) == (np.int32, True)
     assert np.array_equal(image.pixels, pixels)
+    assert pixels.flags.writeable
+    assert not np.shares_memory(image.pixels, pixels)
 
 
 def test_a_source_must_say_how_late_it_can_be():

@@ -108,24 +108,26 @@ class Acquisitions:
         """The frames of a steady stretch: see `joining`. `reports` is by frame and port, and begins with `model`'s."""
         first, reports = reports[0], reports[1:]
         places, shape = first["column"] * first["down"] + first["row"], (len(reports), self._layout.n_ports)
-        slots, flashes = np.full(shape, MASKED), np.full(shape, -1)
+        slots, flashes, pulse_ids = np.full(shape, MASKED), np.full(shape, -1), np.zeros(shape, np.int64)
         slots[:, places], flashes[:, places] = reports["slot"], reports["flash"]
+        pulse_ids[:, places] = reports["pulse_id"]
         columns = (
             reports["number"][:, 0],
             (model.ticks + reports["ticks"][:, 0] - first["ticks"][0]) / TICKS_HZ,
             slots,
             flashes,
+            pulse_ids,
             reports["settings"] & SETTING_BITS,
             reports["published_after"].max(axis=1),
             reports["arrived_at"].min(axis=1),
         )
-        for number, time_s, own_slots, own_flashes, settings, published_after, arrived_at in zip(
+        for number, time_s, own_slots, own_flashes, own_ids, settings, published_after, arrived_at in zip(
             *(column.tolist() for column in columns), strict=True
         ):
             handed = self._frame((model.position[0], number), time_s)
             handed.settings, handed.published_after = frozenset(settings), published_after
             self.lockstep.note(number, own_flashes)
-            self._place(handed, own_slots, {}, model, arrived_at)
+            self._place(handed, own_slots, own_ids, {}, model, arrived_at)
             yield handed
 
     def end(self) -> Iterator[Ended]:
@@ -196,9 +198,11 @@ class Acquisitions:
             [MASKED] * self._layout.n_ports,
             [-1] * self._layout.n_ports,
         )
+        pulse_ids = [0] * self._layout.n_ports
         used = [arrivals.pop(part.place) for part in parts]
         for part, arrival in zip(parts, used, strict=True):
             slots[part.place], flashes[part.place] = arrival.slot, arrival.flash
+            pulse_ids[part.place] = arrival.pulse_id
         for place, arrival in arrivals.items():
             self._free(place, arrival.slot)
         handed = self._frame(joined.position, joined.ticks / TICKS_HZ)
@@ -211,25 +215,34 @@ class Acquisitions:
         lost = {
             part.place: n_packets - part.packet_number for part in parts if part.packet_number < n_packets
         }
-        self._place(handed, slots, lost, joined, min(arrival.arrived_at for arrival in used))
+        self._place(handed, slots, pulse_ids, lost, joined, min(arrival.arrived_at for arrival in used))
         return handed
 
     def _place(
-        self, handed: RingFrame, slots: list[int], lost: dict[int, int], joined: Joined, now: float
+        self,
+        handed: RingFrame,
+        slots: list[int],
+        pulse_ids: list[int],
+        lost: dict[int, int],
+        joined: Joined,
+        now: float,
     ) -> None:
         """Fill in the slots that are to be used, or why the frame is lost, and free the other cells.
 
         `lost` has the numbers of lost packets by place.
         """
-        if min(slots) >= 0 and not (lost or self.lockstep.masked or joined.refused):
+        handed.pulse_id, of_other_shots = self._shot_of(pulse_ids)
+        if min(slots) >= 0 and not (lost or of_other_shots or joined.refused):
             handed.slots = tuple(slots)
             self.dead_modules.note((), now)
             return
         if slots.count(NO_ROOM) == len(slots):  # As most frames of an overload are.
             handed.why_lost, handed.warnings = troubles.NO_ROOM, (troubles.DROPPED + troubles.NO_ROOM,)
             return
-        lacking = {
-            place: why for place, slot in enumerate(slots) if (why := self._why_masked(place, slot, joined))
+        lacking = of_other_shots | {
+            place: troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT
+            for place, slot in enumerate(slots)
+            if slot == MASKED
         }
         n_lost = sum(count for place, count in lost.items() if place not in lacking)
         if joined.refused or NO_ROOM in slots:
@@ -249,10 +262,17 @@ class Acquisitions:
             if handed.why_lost or place in lacking:
                 self._free(place, slot)
 
-    def _why_masked(self, place: int, slot: int, joined: Joined) -> str:
-        if slot == MASKED:
-            return troubles.MISMATCHED if place in joined.mismatched else troubles.NO_PORT
-        return troubles.OUT_OF_STEP if place in self.lockstep.masked else ""
+    def _shot_of(self, pulse_ids: list[int]) -> tuple[int, dict[int, str]]:
+        """The frame's pulse id, and the places that hold another shot, each with what shows that."""
+        if 0 not in pulse_ids and min(pulse_ids) == max(pulse_ids):
+            return pulse_ids[0], {}
+        # A module that began late has the later shot, so the lower id wins a tie.
+        usual = max(sorted(set(pulse_ids) - {0}), key=pulse_ids.count, default=0)
+        return usual, {
+            place: troubles.OTHER_PULSE if own else troubles.OUT_OF_STEP
+            for place, own in enumerate(pulse_ids)
+            if (own != usual if own else place in self.lockstep.masked)
+        }
 
     def _lost(self, position: Position, time_s: float, reason: str) -> RingFrame:
         return replace(self._frame(position, time_s), why_lost=reason, warnings=(troubles.DROPPED + reason,))

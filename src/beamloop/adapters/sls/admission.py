@@ -1,55 +1,41 @@
-"""Decides which frames the ports skip when the lanes cannot keep up. No I/O.
+"""Decides how much of the ring the ports may fill. They skip the frames that would go beyond that. No I/O.
 
-Frames are chosen by their numbers before they arrive. So the choice cannot depend on what is in them, every port skips
-the same ones, and no time is spent on their pixels.
-
-A short stall may fill the ring, and then costs nothing. In a lasting overload a full ring would only make every result
-late, so the lanes are then given no more than they reduce in `_QUEUE_S`.
+A short stall may fill the whole ring, and then costs nothing. In a lasting overload a full ring would only make every
+result late, so it then holds no more than the lanes reduce in `_QUEUE_S`. That includes the frames which wait for a
+slow port, so such a port is relieved too.
 """
 
 import math
 from collections import deque
-from collections.abc import Sequence
-from statistics import median_high
 
-import numpy as np
+from beamloop.adapters.sls.ring import Ring
 
-from beamloop.adapters.sls.ring import SKIP_TABLE, Ring
-
-_FULL_SHARE = 3 / 4  # The rest is for the frames that arrive before the ports have been told.
 _LASTING_S, _RELIEVED_S = 1.0, 0.5
-_QUEUE_S = 0.2
-_LEAST_QUEUE_FRAMES, _MOST_SKIPPED_AHEAD = 32, 64
+_QUEUE_S, _AVERAGED_S = 0.3, 0.6
+_LEAST_QUEUE_FRAMES = 32
 
 
 class Admission:
-    """Fills in the ring's table of skipped numbers."""
+    """Sets the ring's `most_lent`."""
 
     def __init__(self, ring: Ring) -> None:
         self._ring = ring
         self._returns = deque[tuple[float, int]]()  # When the lanes gave frames back, and how many.
         self._skipping_since, self._skipped_at = math.inf, -math.inf
-        self._newest = 0
 
     def note_returned(self, n_frames: int, now: float) -> None:
         self._returns.append((now, n_frames))
 
-    def decide(self, numbers: Sequence[int], n_in_lanes: int, now: float) -> None:
-        """`numbers` has the latest frame number of each port. Call it as often as their reports are read."""
-        reach = (
-            median_high(numbers) + self._ring.layout.n_slots
-        )  # A port beyond that numbers its frames differently.
-        newest = max(number for number in numbers if number <= reach)
-        step, self._newest = newest - self._newest, newest
-        while self._returns and self._returns[0][0] < now - _QUEUE_S:
+    def note_skipped(self, now: float) -> None:
+        self._skipping_since, self._skipped_at = min(self._skipping_since, now), now
+
+    def decide(self, now: float) -> None:
+        while self._returns and self._returns[0][0] < now - _AVERAGED_S:
             self._returns.popleft()
-        if self._skipping_since < math.inf and (step < 0 or now > self._skipped_at + _RELIEVED_S):
-            self._ring.skipped[:], self._skipping_since = -1, math.inf  # The same numbers may come again.
-        most_in_lanes = math.inf
+        if now > self._skipped_at + _RELIEVED_S:
+            self._skipping_since = math.inf
+        most = self._ring.layout.n_slots
         if self._returns and now > self._skipping_since + _LASTING_S:
-            most_in_lanes = max(sum(count for _, count in self._returns), _LEAST_QUEUE_FRAMES)
-        n_lent = np.count_nonzero(self._ring.lent) / self._ring.layout.n_ports
-        if step > 0 and (n_in_lanes > most_in_lanes or n_lent > _FULL_SHARE * self._ring.layout.n_slots):
-            skipped = newest + 1 + np.arange(min(2 * step, _MOST_SKIPPED_AHEAD * self._ring.layout.stride))
-            self._ring.skipped[skipped % SKIP_TABLE] = skipped
-            self._skipping_since, self._skipped_at = min(self._skipping_since, now), now
+            queue = sum(count for _, count in self._returns) * _QUEUE_S / _AVERAGED_S
+            most = min(most, max(round(queue), _LEAST_QUEUE_FRAMES))
+        self._ring.most_lent[0] = most

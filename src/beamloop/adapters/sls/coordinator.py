@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
@@ -13,12 +13,12 @@ import msgspec
 import numpy as np
 
 from beamloop.adapters.gateway.serving import alongside
+from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
 from beamloop.adapters.sls.admission import Admission
 from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.handover import FrameBatch, Handed, RingFrame, TakeFrames
 from beamloop.adapters.sls.joining import Joining
-from beamloop.adapters.sls.reports import REPORT
 from beamloop.adapters.sls.ring import Ring
 from beamloop.adapters.sls.turns import Turns
 from beamloop.net.host import Host
@@ -26,7 +26,8 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 _ACQUISITION_FILE = "acquisition-1.msgpack"  # The number is the format's version.
-_TICK_S, _BATCH_FRAMES = 0.008, 64  # Each batch has a cost, whatever it holds.
+_TICK_S, _BATCH_FRAMES = 0.008, 32  # Each batch has a cost, whatever it holds.
+_JOINED_AT_ONCE, _MOST_JOINED = 256, 10_000
 _ANSWER_WITHIN_S = 0.02  # The counter takes a lane that it does not hear from to be held up.
 _CLEAR_WITHIN_S = 0.15
 
@@ -56,7 +57,7 @@ class Coordinator:
         buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
         self._joining = Joining(ring, buffer, self.acquisitions)
         self._admission = Admission(ring)
-        self._numbers = [0] * len(readers)  # The latest of each port.
+        self._joined = deque[Handed]()  # What no lane has taken yet.
         self._requests: dict[int, _Request] = {}  # By lane.
         self._lent = defaultdict[int, dict[int, list[tuple[int, ...]]]](
             dict
@@ -97,10 +98,15 @@ class Coordinator:
             n_clear = np.count_nonzero(self._ring.clear_at > now - _CLEAR_WITHIN_S)
             if not self._hung_up:
                 self._read_reports()
-            self._admission.decide(self._numbers, sum(map(self._n_frames_in, self._lent)), now)
-            await self._deal(now)
+            await self._join(now)
+            self._admission.decide(now)
+            self._deal(now)
             self._ring.in_step[0] = self.acquisitions.lockstep.in_step
-            is_drained = self._joining.is_empty and (self._hung_up or 2 * n_clear >= len(self._readers))
+            is_drained = (
+                self._joining.is_empty
+                and not self._joined
+                and (self._hung_up or 2 * n_clear >= len(self._readers))
+            )
             for lane in self._waiting_lanes():
                 made_at = self._requests[lane].made_at
                 if now >= made_at + _ANSWER_WITHIN_S and (is_drained or self._dealt_at >= made_at):
@@ -111,38 +117,42 @@ class Coordinator:
         for port, read in enumerate(self._readers):
             if reports := read():
                 self._joining.add(port, reports, self._host.now())
-                self._numbers[port] = int(np.frombuffer(reports, REPORT)["number"][-1]) or self._numbers[port]
 
-    async def _deal(self, now: float) -> None:
-        """Each lane that waits gets a batch while there are frames, the least busy first."""
-        most, unix_lead_s = (
-            math.inf if self._hung_up else _BATCH_FRAMES,
-            self._host.unix_time() - self._host.now(),
-        )
-        for lane in sorted(self._waiting_lanes(), key=self._n_frames_in):
-            messages, has_more = self._joining.take(now, most, unix_lead_s, wait=not self._hung_up)
+    async def _join(self, now: float) -> None:
+        """It does not wait for a lane to ask, since frames that pile up would all have to go through the rules."""
+        unix_lead_s, has_more = self._host.unix_time() - self._host.now(), True
+        while has_more and len(self._joined) < _MOST_JOINED:
+            messages, has_more = self._joining.take(now, _JOINED_AT_ONCE, unix_lead_s, wait=not self._hung_up)
             await self._note_acquisition()
-            if messages:
-                self._dealt_at = now
-                self._give(
-                    lane,
-                    messages,
-                    await self._turns.shared(messages, self.acquisitions.recent) if self._turns else messages,
-                )
-            if not has_more:
-                return
-        if now > self._dealt_at + _CLEAR_WITHIN_S:  # The buffer bounds what waits while no lane asks.
+            if any(isinstance(it, RingFrame) and it.why_lost == troubles.NO_ROOM for it in messages):
+                self._admission.note_skipped(now)
+            if self._turns:
+                messages = await self._turns.shared(messages, self.acquisitions.recent, self._free)
+            self._joined += messages
+        if has_more:  # The buffer bounds what waits while no lane asks.
             self._joining.apply_rules()
 
-    def _give(self, lane: int, messages: Sequence[Handed] = (), shared: Sequence[Handed] = ()) -> None:
-        """The lane is sent `shared`, and has the cells of `messages` until it gives the batch back."""
+    def _deal(self, now: float) -> None:
+        """Each lane that waits gets a batch while there are frames, the least busy first."""
+        most = (
+            len(self._joined)
+            if self._hung_up
+            else max(_BATCH_FRAMES, len(self._joined) // len(self._requests or [0]))
+        )
+        for lane in sorted(self._waiting_lanes(), key=self._n_frames_in):
+            if self._joined:
+                self._dealt_at = now
+                self._give(lane, [self._joined.popleft() for _ in range(min(most, len(self._joined)))])
+
+    def _give(self, lane: int, messages: Sequence[Handed] = ()) -> None:
+        """The lane has their cells until it gives the batch back."""
         ticket = next(self._tickets)
         if slots := [
             message.slots for message in messages if isinstance(message, RingFrame) and message.slots
         ]:
             self._lent[lane][ticket] = slots
         if not (answer := self._requests[lane].answer).done():
-            answer.set_result(FrameBatch(ticket, list(shared)))
+            answer.set_result(FrameBatch(ticket, list(messages)))
 
     def _waiting_lanes(self) -> list[int]:
         """Those that have waited longest come first."""

@@ -10,6 +10,7 @@ import msgspec
 from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
 from beamloop.adapters.sls.ring import Ring
 from beamloop.errors import InputError
+from beamloop.model.value_names import PULSE_ID
 from beamloop.net.wire import Message
 from beamloop.science.jungfrau_settings import cell_of
 
@@ -39,6 +40,7 @@ class RingFrame(msgspec.Struct, tag=True, array_like=True, gc=False):
     published_after: float = -math.inf
     warnings: tuple[str, ...] = ()
     settings: frozenset[int] = frozenset()
+    pulse_id: int = 0
 
 
 Handed = Began | Ended | Trouble | RingFrame
@@ -87,6 +89,7 @@ class RingSource:
             warnings=message.warnings,
             jungfrau_settings=message.settings,
             slot=cell_of(min(message.settings, default=0)),
+            values={PULSE_ID: message.pulse_id} if message.pulse_id else {},
         )
         if not message.slots:
             return image

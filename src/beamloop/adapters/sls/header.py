@@ -41,6 +41,7 @@ class Part(msgspec.Struct, rename="camel", gc=False):
         0  # `acquire` raises it if slsReceiver writes files. A restarted receiver begins at 0.
     )
     add_json_header: UserFields = UserFields()
+    det_spec1: int = 0  # The bunch id.
 
     @property
     def acquisition_id(self) -> AcquisitionId:

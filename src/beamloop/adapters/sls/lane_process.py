@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import threading
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -56,7 +55,6 @@ async def _live(task: LaneTask) -> None:
         sources = [RingSource(ring, lane, take).fetch for lane in range(*task.lanes)]
         yield LocalGroup(host, cluster, task.lanes[0], sources, report, task.shares, lambda: None)
 
-    threading.Thread(target=ring.map_usual_slots, daemon=True).start()
     with closing(Caller(host, task.coordinator)) as caller:
         await work(host, task.gateway, task.worker, open_group)
 

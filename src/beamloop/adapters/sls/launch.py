@@ -29,6 +29,7 @@ from beamloop.deploy.logs import starts_of
 from beamloop.deploy.process import postpone_forced_exit, run_process
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.addresses import is_host, split_address
+from beamloop.model.value_names import PULSE_ID
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 from beamloop.science.calibration import Calibration, read_calibration
@@ -81,7 +82,9 @@ def run_gateway(
     n_slots = max(int(_RING_SHARE * buffer_bytes / frame_bytes), _LEAST_SLOTS)
     usual_slots = min(max(math.ceil(_USUAL_S * rate_hz), _LEAST_USUAL_SLOTS), n_slots)
     layout = Layout(len(addresses), rows // len(addresses), n_slots, usual_slots, stride=stride)
-    ring = Ring(replace(layout, rate_hz=math.ceil(cluster.detector.rate_hz)))
+    ring = Ring(
+        replace(layout, rate_hz=math.ceil(cluster.detector.rate_hz), has_pulse_ids=PULSE_ID in cluster.values)
+    )
     shares = Shares(int((1 - _RING_SHARE) * buffer_bytes / len(lanes)), -(-cores // len(lanes)))
     host, pipes = host_in(cluster, f"gateway{lanes.start}"), [_pipe() for _ in addresses]
 

@@ -19,7 +19,7 @@ from beamloop.adapters.gateway.launching import be_child
 from beamloop.adapters.sls.flashes import Flashes
 from beamloop.adapters.sls.header import Part, parse_header
 from beamloop.adapters.sls.reports import Arrival, Event, part_report, report_of
-from beamloop.adapters.sls.ring import MASKED, NO_ROOM, SKIP_TABLE, Layout, Ring
+from beamloop.adapters.sls.ring import MASKED, Layout, Ring
 from beamloop.adapters.sls.stale_packets import StalePackets
 from beamloop.adapters.sls.subscriber import Subscriber
 from beamloop.errors import InputError
@@ -103,7 +103,8 @@ class PortReader:
                 # The stream does not say which packets were lost. So a part counts only if padding shows each of them.
                 elif (pixels.reshape(n_packets, -1).min(axis=1) == MISSING).sum() != n_lost:
                     slot = MASKED
-        report = part_report(part, Arrival(slot, arrived_at, published_after, flash))
+        pulse_id = part.det_spec1 if self._ring.layout.has_pulse_ids and 0 < part.det_spec1 < 1 << 63 else 0
+        report = part_report(part, Arrival(slot, arrived_at, published_after, flash, pulse_id))
         if slot >= 0:
             self._ring.lent[part.place, slot] = True
         self._tell(report)
@@ -121,8 +122,6 @@ class PortReader:
             self._place = part.place
         if part.place != self._place or not part.packet_number:
             return MASKED
-        if self._ring.skipped[part.frame_number % SKIP_TABLE] == part.frame_number:
-            return NO_ROOM
         return self._ring.slot_for(part.place, part.frame_number)
 
 
@@ -130,8 +129,7 @@ async def _read_for_ever(task: PortTask) -> NoReturn:
     """It never awaits, since blocking calls are the cheapest way to read one socket."""
     ring = Ring(task.layout, task.ring)
     reader = PortReader(ring, task.port, lambda report: os.write(task.reports, report), time.monotonic)
-    # A port's place is known only from its parts, but is usually its number.
-    threading.Thread(target=ring.map_usual_slots, args=[task.port], daemon=True).start()
+    threading.Thread(target=ring.fault_in_share, args=[task.port], daemon=True).start()
     while True:
         try:
             with closing(Subscriber(task.address, _WAKE_BYTES)) as subscriber:

@@ -20,14 +20,14 @@ class Event(IntEnum):
 
 
 class Arrival(NamedTuple):
-    """What became of a part's pixels, and when."""
+    """What became of a part's pixels, when it came, and what shows its shot."""
 
     slot: int  # Or `NO_ROOM`, or `MASKED`.
     arrived_at: float  # By the machine's monotonic clock.
     published_after: float  # slsReceiver had not sent it by then.
-    flash: int = (
-        -1
-    )  # 1 if it has a bright spot that the part before it lacked, 0 if not, and -1 if that is not known.
+    # 1 if it has a bright spot that the part before it lacked, 0 if not, and -1 if that is not known.
+    flash: int = -1
+    pulse_id: int = 0  # 0 if it has none.
 
 
 _INTEGERS = "event across down row column number index packets ticks settings file_index".split()  # noqa: SIM905
@@ -35,10 +35,16 @@ REPORT = np.dtype(
     [
         *((name, "i8") for name in _INTEGERS),
         ("acquisition", f"S{_NAME_BYTES}"),
-        *(("slot", "i8"), ("arrived_at", "f8"), ("published_after", "f8"), ("flash", "i8")),
+        *(
+            ("slot", "i8"),
+            ("arrived_at", "f8"),
+            ("published_after", "f8"),
+            ("flash", "i8"),
+            ("pulse_id", "i8"),
+        ),
     ]
 )
-_PACKED = struct.Struct(f"{len(_INTEGERS)}q{_NAME_BYTES}sqddq")
+_PACKED = struct.Struct(f"{len(_INTEGERS)}q{_NAME_BYTES}sqddqq")
 
 
 def report_of(event: Event) -> bytes:

@@ -27,6 +27,9 @@ OUT_OF_STEP = (
     "the run in which it still has pixels hold another shot's there. Synchronise the modules, or arm them all before "
     "the first trigger."
 )
+OTHER_PULSE = _MASKED.format(
+    "port {}", "Its pulse id differs from the other ports'. Arm all modules before the first trigger."
+)
 OUT_OF_ORDER = (
     "Port {} sends frames whose numbers the gateway has already passed, so they are not used. Either it is late, or "
     f"its numbers differ from the other ports'. {_BRING_IN_STEP}"

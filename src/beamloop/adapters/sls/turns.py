@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT
 from beamloop.adapters.sls.acquisitions import Acquisition
+from beamloop.adapters.sls.buffer import Free
 from beamloop.adapters.sls.handover import Began, Ended, Handed, RingFrame, Trouble
 from beamloop.adapters.sls.header import AcquisitionId
 from beamloop.adapters.sls.shared_lockstep import AskFlashes, SharedLockstep
@@ -97,7 +98,9 @@ class Turns:
                 return SameAcquisition(known.first_number, known.run, self._highest_serial)
         return SameAcquisition(None, None, self._highest_serial)
 
-    async def shared(self, messages: list[Handed], acquisitions: dict[str, Acquisition]) -> list[Handed]:
+    async def shared(
+        self, messages: list[Handed], acquisitions: dict[str, Acquisition], free: Free
+    ) -> list[Handed]:
         """The same messages, with the keys and numbers that all machines use. The latest acquisition comes last."""
         for message in messages:
             if isinstance(message, RingFrame) and message.key not in self._known:
@@ -115,6 +118,8 @@ class Turns:
                     shared.append(replace(message, key=run.key, number=number))
                 else:
                     shared.append(Trouble(_TOO_LATE))
+                    for place, slot in enumerate(message.slots):
+                        free(place, slot)
         return shared
 
     def _is_same(self, asked: OwnAcquisition, known: _Known, *, is_latest: bool) -> bool:

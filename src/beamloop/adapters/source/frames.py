@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
+from beamloop.adapters.source.copying import copy_of
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import NO_TAG
@@ -22,8 +23,8 @@ from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
-_GATHER_S = 0.012  # Each batch has a cost, whatever it holds.
-_QUEUED_BYTES, _QUEUED_MESSAGES = 128 << 20, 4096
+_GATHER_S, _LOOKS = 0.012, 2  # Each batch has a cost, whatever it holds.
+_QUEUED_BYTES, _QUEUED_MESSAGES = 256 << 20, 4096
 _MOST_FRAMES = 1 << 40
 _FORM = "The source must yield (frame number, pixels) or (frame number, pixels, values)"
 _SKIPPED = "detector: the source leaves out frame numbers. Those frames are listed as missing."
@@ -106,7 +107,7 @@ class Runs:
         return image._replace(
             values=own,
             warnings=warnings,
-            pixels=np.array(frame, dtype, order="C").reshape(-1, frame.shape[-1]),
+            pixels=copy_of(frame, dtype).reshape(-1, frame.shape[-1]),
             slot=slot,
             monitor=_number(values.get("monitor")),
             photon_ev=_number(values.get("photon_ev")),
@@ -130,6 +131,7 @@ class GeneratorSource:
         self._queued_bytes = 0
         self._hung_up = False
         self._failure: BeamloopError | None = None
+        self._turn = asyncio.Lock()
 
     def hang_up(self) -> None:
         """The run ends here, since the next start of the gateway begins another."""
@@ -140,7 +142,9 @@ class GeneratorSource:
     async def fetch(self) -> list[Parsed]:
         if self._thread.ident is None:
             self._thread.start()
-        await asyncio.sleep(0 if self._is_full() else _GATHER_S)
+        async with self._turn:  # Receivers that gathered side by side would each get a few frames only.
+            for _ in range(_LOOKS):
+                await asyncio.sleep(0 if self._is_full() else _GATHER_S / _LOOKS)
         with self._room:
             batch, self._queued, self._queued_bytes = self._queued, [], 0
             self._room.notify()

@@ -10,6 +10,7 @@ from typing import Any
 
 from beamloop.adapters.gateway import serving
 from beamloop.adapters.gateway.clock import ClockReading
+from beamloop.adapters.source.copying import load_kernel
 from beamloop.adapters.source.frames import GeneratorSource
 from beamloop.adapters.source.knobs import PlainKnobs
 from beamloop.config.cluster import Cluster
@@ -19,6 +20,8 @@ from beamloop.deploy.process import keep_freed_memory, postpone_forced_exit, run
 from beamloop.errors import InputError
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
+
+_GIL_TURN_S = 0.0002  # The generator's thread waits this long for the interpreter after each copy.
 
 
 def run_gateway(
@@ -55,7 +58,9 @@ def run_gateway(
                 on_stop=postpone_forced_exit,
             )
 
+    load_kernel()
     keep_freed_memory()
+    sys.setswitchinterval(_GIL_TURN_S)
     run_process(host.name, program, host.folder, starts_of(cluster, host.name))
 
 
