@@ -5,15 +5,20 @@
 The detector never waits. So a rate is held if all frames are saved whole, and soon after the last was sent. Each must
 be on two edge nodes, and each hit must have exactly the photons that were simulated. `--gateway` has further options
 for the gateway. The data go to TMPDIR, or to `--keep FOLDER` for `beamloop export`.
+
+With `--machines N`, so many gateways take the frames in turn. `--kill port,lane_process,gateway` kills one such process
+of the first gateway after another.
 """
 
 import argparse
 import asyncio
 import multiprocessing
+import os
+import signal
 import sys
 import tempfile
 import time
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -27,6 +32,7 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
+from beamloop.errors import Unreachable
 from beamloop.model.records import Kind, RowFlag, reduction_version
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
@@ -35,23 +41,61 @@ from beamloop.science.pixels import MASKED, decompress
 from beamloop.science.reducer import reducer_for
 from beamloop.storage.offline import read_folder
 from benchmarks.edge.dectris_gateway import counted
-from benchmarks.edge.gateway_costs import print_costs, seconds_so_far
+from benchmarks.edge.gateway_costs import children_of, print_costs, seconds_so_far
 from benchmarks.edge.jungfrau_mock import N_BLANKS, be_port, detector_of, simulate
 
 WARM_UP_HZ, WARM_UP_S = 20, 10
 
 
+class Gateways:
+    """Their processes, and their counts. One that was killed counts from 0 again."""
+
+    def __init__(self, supervisor, path, addresses, options):
+        cluster, self._supervisor = supervisor.cluster, supervisor
+        self._callers = [Caller(host_in(cluster, "benchmark"), it) for it in cluster.instrument.counters]
+        for place, own in enumerate(addresses):
+            words = [
+                "gateway",
+                ",".join(own),
+                str(path),
+                "--jungfrau",
+                str(len(own)),
+                *options.gateway.split(),
+            ]
+            words += ["--standby", str(place)] * bool(place)
+            supervisor.start(f"gateway-{place}", [sys.executable, "-m", "beamloop", *words])
+
+    def close(self):
+        for caller in self._callers:
+            caller.close()
+
+    async def total(self, *names):
+        total = 0
+        for caller in self._callers:
+            with suppress(Unreachable):
+                gauges = (await caller.call(HealthRequest(), Health, timeout_s=10)).gauges
+                total += sum(gauges[f"frames_{name}_total"] for name in names)
+        return total
+
+    async def note_progress(self, marks, began):
+        """Notes the frames that are saved by the end of each second."""
+        while True:
+            marks.append(await self.total("saved"))
+            await asyncio.sleep(began + len(marks) - time.monotonic())
+
+    async def kill_in_turn(self, kinds, seconds):
+        for kind in kinds:
+            await asyncio.sleep(seconds / (len(kinds) + 1))
+            pid = self._supervisor.processes["gateway-0"].pid
+            alike = (
+                it for it in children_of(pid) if f"sls.{kind}" in Path(f"/proc/{it}/cmdline").read_text()
+            )
+            os.kill(pid if kind == "gateway" else next(alike), signal.SIGKILL)
+
+
 async def measure(path, addresses, modules, places, options):
     def answers():
         return [orders.recv() for orders in modules.values()]
-
-    async def progress(marks):
-        """Notes the frames that are saved by the end of each second."""
-        while True:
-            marks.append(
-                (await caller.call(HealthRequest(), Health, timeout_s=10)).gauges["frames_saved_total"]
-            )
-            await asyncio.sleep(1 - (time.monotonic() - began) % 1)
 
     async def acquire(n_before, rate_hz, places):
         """Returns when the last frame was saved, and what each port of the mock says of its own delays."""
@@ -60,32 +104,24 @@ async def measure(path, addresses, modules, places, options):
         delays, settled = await asyncio.to_thread(answers), -1
         settled_at = time.monotonic()
         while settled < n_before + len(places) and time.monotonic() < settled_at + 60 - 58 * bool(n_before):
-            gauges = (await caller.call(HealthRequest(), Health, timeout_s=10)).gauges
-            if (total := gauges["frames_saved_total"] + gauges["frames_lost_total"]) > settled:
+            if (total := await gateways.total("saved", "lost")) > settled:
                 settled, settled_at = total, time.monotonic()
             await asyncio.sleep(0.02)
         return settled_at, delays
 
     async with Supervisor(path) as supervisor:
-        cluster = supervisor.cluster
+        cluster, kinds = supervisor.cluster, options.kill.replace(",", " ").split()
         supervisor.start_all()
         await supervisor.wait_ready(with_results=False)
-        gateway = [
-            "gateway",
-            ",".join(addresses),
-            str(path),
-            "--jungfrau",
-            str(len(addresses)),
-            *options.gateway.split(),
-        ]
-        supervisor.start("gateway", [sys.executable, "-m", "beamloop", *gateway])
-        await asyncio.to_thread(answers)
-        with closing(Caller(host_in(cluster, "benchmark"), cluster.instrument.counter)) as caller:
+        with closing(gateways := Gateways(supervisor, path, addresses, options)):
+            await asyncio.to_thread(answers)
             began = time.monotonic() + 0.05
             await acquire(0, WARM_UP_HZ, np.arange(WARM_UP_HZ * WARM_UP_S) % (N_BLANKS + 1))
             pids, marks = [it.pid for it in modules], []
             before, began = seconds_so_far(supervisor, pids), time.monotonic() + 0.05
-            async with alongside(progress(marks)):
+            async with alongside(
+                gateways.note_progress(marks, began), gateways.kill_in_turn(kinds, options.seconds)
+            ):
                 ended, delays = await acquire(WARM_UP_HZ * WARM_UP_S, options.rate, places)
             used, elapsed_s = seconds_so_far(supervisor, pids) - before, time.monotonic() - began
         async with asyncio.timeout(120):
@@ -94,15 +130,20 @@ async def measure(path, addresses, modules, places, options):
         with connect(f"http://{cluster.nodes('api')[0].address}") as client:
             results = client.epochs()
         steady = sum(result.edge.coverage.captured for result in results if result.kind == "steady")
-        if supervisor.crashes:
+        if len(supervisor.crashes) > kinds.count("gateway"):
             raise SystemExit(f"processes crashed: {supervisor.crashes}")
     print("With the warm-up, the results count {} of {} frames and {} hits, with {} indexed.".format(*counts))
     print(f"{steady} of those frames lie in steady epochs.")
+    if counts[1] != WARM_UP_HZ * WARM_UP_S + len(places) or len({it.run for it in results}) != 2:
+        print(
+            "THE RESULTS HAVE THE WRONG RUNS OR CAPTURED FRAMES:",
+            [(it.run, it.edge.coverage) for it in results],
+        )
     print(*{warning[:60] for result in results for warning in result.warnings}, sep="\n")
     print("Saved in each second:", *np.diff(marks).astype(int))
     behind_s, n_dropped = np.max(delays, axis=0)
     print(f"The mock's ports were at most {behind_s:.2f} s behind, and dropped up to {n_dropped:.0f} frames.")
-    print_costs(used, marks[-1] - marks[0], elapsed_s)
+    print_costs(used, np.diff(marks).clip(0).sum(), elapsed_s)
     return ended - began
 
 
@@ -144,7 +185,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     defaults = {"rate": 2200.0, "seconds": 60.0, "hits": 0.02, "modules": 8, "interfaces": 2, "edges": 4}
-    for name, default in (defaults | {"gateway": "", "keep": ""}).items():
+    for name, default in (defaults | {"machines": 1, "kill": "", "gateway": "", "keep": ""}).items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     options, free, fork = parser.parse_args(), free_addresses(), multiprocessing.get_context("fork")
     random, count = np.random.default_rng(), round(options.rate * options.seconds)
@@ -153,15 +194,18 @@ def main():
         (folder := Path(name).resolve()).mkdir(exist_ok=True)
         mock = detector_of(options.modules, options.interfaces)
         photons, words = simulate(folder, mock)
-        addresses, modules = [next(free) for _ in range(mock.n_ports)], {}
-        for port, address in enumerate(addresses):
-            ours, theirs = fork.Pipe()
-            (
-                module := fork.Process(target=be_port, args=(mock, port, address, words, theirs), daemon=True)
-            ).start()
+        addresses, modules = [[next(free) for _ in range(mock.n_ports)] for _ in range(options.machines)], {}
+        for machine, port in np.ndindex(options.machines, mock.n_ports):
+            (ours, theirs), turns = fork.Pipe(), slice(machine, None, options.machines)
+            module = fork.Process(
+                target=be_port, args=(mock, port, addresses[machine][port], words, theirs, turns), daemon=True
+            )
+            module.start()
             modules[module] = ours
         detector = DetectorConfig("a.geom", options.rate, calibration="a.npz", stream_delay_s=0.1)
-        instrument = InstrumentConfig(next(free), counter_lag_s=0.25)
+        instrument = InstrumentConfig(
+            next(free), counter_lag_s=0.25, standby_counters=tuple(next(free) for _ in addresses[1:])
+        )
         nodes = local_nodes({"edge": options.edges}, free, slots=2, threads=4)
         write_cluster(
             Cluster(detector, instrument, IndexingConfig("a.cell"), nodes), path := folder / "cluster.toml"

@@ -10,6 +10,7 @@ import socket
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 
@@ -84,10 +85,53 @@ def simulate(folder, detector):
         return photons, list(threads.map(digitised, photons, random.spawn(len(photons))))
 
 
-def be_port(detector, port, address, words, orders):
+class _Publisher:
+    """For one subscriber at a time. What is sent while there is none is lost."""
+
+    def __init__(self, address):
+        self._server, self.link = socket.create_server(split_address(address)), None
+        # Linux's usual choice. BBR paces its segments by timers, and nearly stops for 0.2 s every 10 s.
+        self._server.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        self._server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+    def wait(self, until, *others):
+        """Meanwhile it takes a subscriber, and answers each PING. Returns whether one of `others` can be read."""
+        while True:
+            own = self.link or self._server
+            if own not in (
+                ready := select.select([own, *others], [], [], max(until - time.monotonic(), 0))[0]
+            ):
+                return bool(ready)
+            if own is self._server:
+                self.link = self._server.accept()[0]
+                self.send(_GREETING + _READY)
+                self._read(len(_GREETING) + len(_READY) + 3)  # Its greeting and its subscription.
+            elif self._read(9):
+                self.send(b"\x04\x05\x04PONG")
+
+    def send(self, text, pool=None, start=0, size=0):
+        """`size` bytes of the file `pool` follow the text."""
+        try:
+            if self.link:
+                self.link.sendall(text, socket.MSG_MORE * bool(size))
+                end = start + size
+                while start < end:
+                    start += os.sendfile(self.link.fileno(), pool, start, end - start)
+        except ConnectionError:
+            self.link = None
+
+    def _read(self, size):
+        with suppress(ConnectionError):
+            if self.link and self.link.recv(size, socket.MSG_WAITALL):
+                return True
+        self.link = None
+        return False
+
+
+def be_port(detector, port, address, words, orders, turns):
     """Each order is an acquisition: its first number, when it begins, its rate, and its frames' places in `words`.
 
-    The answer is how far the port fell behind, and how many frames it dropped.
+    It sends the frames that the slice `turns` selects. It answers how far it fell behind, and how many it dropped.
     """
     # A file's cache has large pages, unlike shared memory. That halves the kernel's work on both sides.
     pool, size = os.open(tempfile.gettempdir(), os.O_TMPFILE | os.O_RDWR), 2048 * detector.rows
@@ -95,47 +139,28 @@ def be_port(detector, port, address, words, orders):
     form = detector.header(port, _SOME_NUMBER, _SOME_INDEX, _SOME_TICKS / 1e7)
     for example, name in (_SOME_NUMBER, b"number"), (_SOME_INDEX, b"index"), (_SOME_TICKS, b"ticks"):
         form = form.replace(b"%d" % example, b"%%(%s)d" % name)
-    server = socket.create_server(split_address(address))
-    # Linux's usual choice. BBR paces its segments by timers, and nearly stops for 0.2 s every 10 s.
-    server.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-    link = server.accept()[0]
-    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    link.sendall(_GREETING + _READY)
-    link.recv(len(_GREETING) + len(_READY) + 3, socket.MSG_WAITALL)  # Its greeting and its subscription.
+    publisher = _Publisher(address)
+    while not publisher.link:
+        publisher.wait(time.monotonic() + 0.1)
     orders.send(None)
-
-    def wait(until, *others):
-        """Meanwhile it answers each PING. Returns whether one of `others` can be read."""
-        while link in (ready := select.select([link, *others], [], [], max(until - time.monotonic(), 0))[0]):
-            try:
-                link.recv(9, socket.MSG_WAITALL)
-                link.sendall(b"\x04\x05\x04PONG")
-            except ConnectionError:  # The gateway has ended.
-                raise SystemExit from None
-        return bool(ready)
-
     while True:
-        if not wait(time.monotonic() + 1, orders):
+        if not publisher.wait(time.monotonic() + 1, orders):
             continue
         first, began, rate_hz, places = orders.recv()
         most_behind_s, n_dropped = 0.0, 0
-        for index, place in enumerate(places.tolist()):
-            if (behind_s := time.monotonic() - began - index / rate_hz) < 0:
-                wait(max(began + index / rate_hz, time.monotonic() + _LEAST_WAIT_S))
-            elif behind_s > HIGH_WATER_MARK / rate_hz and index < len(places) - 1:
+        for shot, place in zip(range(len(places))[turns], places[turns].tolist(), strict=True):
+            if (behind_s := time.monotonic() - began - shot / rate_hz) < 0:
+                publisher.wait(max(began + shot / rate_hz, time.monotonic() + _LEAST_WAIT_S))
+            elif behind_s > HIGH_WATER_MARK * turns.step / rate_hz and shot < len(places) - turns.step:
                 n_dropped += 1
                 continue
             most_behind_s = max(most_behind_s, behind_s)
             header = form % {
-                b"number": first + index,
-                b"index": index,
-                b"ticks": round(1e7 * index / rate_hz),
+                b"number": first + shot,
+                b"index": shot - turns.start,
+                b"ticks": round(1e7 * shot / rate_hz),
             }
-            link.sendall(
-                b"\x03" + len(header).to_bytes(8) + header + b"\x02" + size.to_bytes(8), socket.MSG_MORE
-            )
-            sent = 0
-            while sent < size:
-                sent += os.sendfile(link.fileno(), pool, place * size + sent, size - sent)
-        link.sendall(b"\x02" + len(END).to_bytes(8) + END)
+            text = b"\x03" + len(header).to_bytes(8) + header + b"\x02" + size.to_bytes(8)
+            publisher.send(text, pool, place * size, size)
+        publisher.send(b"\x02" + len(END).to_bytes(8) + END)
         orders.send((most_behind_s, n_dropped))

@@ -41,7 +41,7 @@ def messages_of(*items, stream_delay_s=0.1):
         DetectorConfig("", 100, stream_delay_s=stream_delay_s),
         TagsConfig(("off", "on"), "sender"),
     )
-    cluster = SimpleNamespace(detector=detector, tags=tags)
+    cluster = SimpleNamespace(detector=detector, tags=tags, values={"pulse_id": "int", "x_mm": "float"})
     runs = Runs(cluster, "source")
     return [message for item in items for message in runs.messages(item, 0.0)]
 
@@ -73,6 +73,15 @@ def test_a_frame_carries_its_values_and_a_copy_of_its_pixels():
     )
     assert (second.time_s, second.tag, math.isnan(second.monitor)) == (2, NO_TAG, True)
     assert not np.shares_memory(second.pixels, PIXELS)
+
+
+def test_declared_values_go_with_their_frame_and_a_wrong_one_costs_only_itself():
+    _, good, bad = messages_of(
+        (1, PIXELS, {"pulse_id": 2**62 + 1, "x_mm": 2}), (2, PIXELS, {"pulse_id": 0.5, "x_mm": 3})
+    )
+    assert (good.values, good.warnings) == ({"pulse_id": 2**62 + 1, "x_mm": 2.0}, ())
+    assert (bad.values, bad.pixels.shape) == ({"x_mm": 3.0}, (2, 2))
+    assert "pulse_id that is no int" in bad.warnings[0]
 
 
 @pytest.mark.parametrize(
