@@ -1,6 +1,6 @@
 # N701: modules of different shots are joined
 
-**State.** Fixed for ports that are out of step by whole acquisitions. A module that begins a shot later with the same number is masked once hits have shown it. Its frames until then stay mixed.
+**State.** Fixed where the modules have pulse ids. Without them, a module that begins a shot later is masked once hits have shown it, on one machine or several, and a warning says that the frames until then are mixed. That rest is [thought beyond fixing](../modules-out-of-step.md#what-cannot-be-noticed).
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
@@ -38,3 +38,5 @@ Without files, 4 of 2,000 fresh stories with three faults mix or double shots, a
 
 **A module that begins a shot later.** Hits light all modules at once, so the gateway now compares when each port flashes: see [modules out of step](../modules-out-of-step.md), which also says what cannot be noticed.
 The test that was expected to fail now has hits, and passes for six layouts. `test_a_module_that_is_out_of_step_is_masked_before_any_hit_has_come` keeps its story of blanks, and is expected to fail.
+
+**Several machines, and pulse ids.** `test_the_machines_together_notice_a_module_that_is_a_shot_out_of_step` and `test_pulse_ids_show_a_module_that_is_out_of_step_from_the_first_frame_on` cover the last two fixes.

@@ -117,6 +117,7 @@ def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp
     "TICKIT_PYTHON" not in os.environ, reason="TICKIT_PYTHON names no Python with tickit-devices"
 )
 def test_two_series_from_the_eiger_of_tickit_devices(tmp_path):
+    """Install tickit-devices 0.4.1 with `cbor2<6` in an environment of its own, and set TICKIT_PYTHON to its Python."""
     addresses = free_addresses()
     control, stream, legacy = (next(addresses) for _ in range(3))
     ports = [address.split(":")[1] for address in (control, legacy, stream)]

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import zmq
 
+from beamloop.adapters.sls.admission import Admission
 from beamloop.adapters.sls.flashes import Flashes
 from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ring import NO_ROOM, Layout, Ring
@@ -121,6 +122,18 @@ def test_a_full_port_whose_numbers_are_ahead_makes_no_other_skip():
     *sound, ahead = rings(4, 8)
     assert [take(ahead, 3, number) for number in range(20)][8:] == [NO_ROOM] * 12
     assert all(ring.slot_for(place, number) >= 0 for number in range(20) for place, ring in enumerate(sound))
+
+
+def test_only_a_lasting_overload_shortens_the_queue():
+    admission, limits = Admission(ring := rings(1, 1000)[0]), []
+    for tick in range(400):  # The lanes reduce 500 frames/s.
+        admission.note_returned(5, now := tick / 100)
+        if tick < 300:
+            admission.note_skipped(now)
+        admission.decide(now)
+        limits.append(int(ring.most_lent[0]))
+    assert set(limits[:100]) == set(limits[360:]) == {1000}
+    assert limits[110:340] == pytest.approx([150] * 230, abs=3)
 
 
 class Module:

@@ -26,7 +26,7 @@ def map_aligned(descriptor: int, size: int) -> Array:
         raise OSError(ctypes.get_errno(), f"cannot map {size:,} bytes")
     memory = (ctypes.c_uint8 * size).from_address(address)
     memory.room = room  # type: ignore[attr-defined]  # It unmaps them once nobody uses them.
-    return np.frombuffer(memory, np.uint8)
+    return np.frombuffer(memoryview(memory), np.uint8)
 
 
 def fault_in(pages: Array) -> None:
