@@ -120,3 +120,22 @@ def test_a_record_holds_the_reducer_back_only_while_it_may_be_sent(waited_s, red
     outbox.hear(channel, Credit(shortage=Shortage.PROCESSORS, crowded=True), waited_s)
     assert bool(outbox.take_to_reduce(waited_s)) == reduces
     assert bool(outbox.assign([channel], waited_s)) == sends
+
+
+@pytest.mark.parametrize(
+    ("short_node", "troubled", "share_in_use", "reduces"),
+    [(0, False, 0.75, False), (0, False, 0.5, True), (1, False, 1.0, True), (0, True, 1.0, True)],
+)
+def test_only_the_node_that_takes_the_records_holds_the_reducer_back_and_only_half_of_it(
+    short_node, troubled, share_in_use, reduces
+):
+    outbox, home, block = with_one_channel()
+    outbox.channels.append(Channel(1, troubled=False))
+    outbox.held.add_record(block, Packed(None, [memoryview(b"record")]), 0.0)
+    outbox.held.add(Block(1, 1, info_for(1, 1), None, 0, 0.1))
+    outbox.reducing, home.troubled = True, troubled
+    for channel in outbox.channels:
+        channel.same_machine = True
+        shortage = Shortage.PROCESSORS if channel.node == short_node else Shortage.NETWORK
+        outbox.hear(channel, Credit(shortage=shortage), 0.1)
+    assert bool(outbox.take_to_reduce(0.1, share_in_use)) == reduces

@@ -66,7 +66,8 @@ class Channel:
 
     def lacks_our_cores(self, now: float) -> bool:
         """Whether the node would save more if the lane left it processor time."""
-        return self.same_machine and self.credit.shortage == Shortage.PROCESSORS and self.is_heard(now)
+        is_short = self.credit.shortage == Shortage.PROCESSORS and not self.troubled
+        return self.same_machine and is_short and self.is_heard(now)
 
     def has_credit(self, *, raw: bool, fewest_blocks: int) -> bool:
         in_flight, most_bytes = (

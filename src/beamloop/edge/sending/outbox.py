@@ -28,6 +28,7 @@ SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice m
 BEHIND_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
 RAW_LATELY_S = 10.0
+KEPT_SHARE = 0.5  # Of its cores, a lane always keeps so much for the rows. A node needs less than the rest.
 PAUSE_AFTER_REFUSAL_S = 0.2
 ANSWER_AWAITED_S = 2.0  # For a block that expired while a node had it.
 TAKEN_BACK_AT_ONCE = 16  # Blocks, from a node that has kept them and makes no second copies.
@@ -101,15 +102,13 @@ class Outbox:
         if credit.shortage == Shortage.NETWORK:
             self._narrow_at = now
 
-    def take_to_reduce(self, now: float) -> Block | None:
+    def take_to_reduce(self, now: float, share_in_use: float = 1.0) -> Block | None:
         """The block that is admitted next. Hand it back with `reduced` or `put_back`.
 
-        None is admitted while a new record is kept waiting by a node on this machine that lacks only processor time.
+        `share_in_use` is that of the lane's cores, with this block. Half of them are left to a node that needs them.
         """
         held = self.held
-        if not (self.reducing and held.raw):
-            return None
-        if held.records.first_new(now) and any(channel.lacks_our_cores(now) for channel in self.channels):
+        if not (self.reducing and held.raw) or (share_in_use > KEPT_SHARE and self._node_needs_cores(now)):
             return None
         held.move(block := held.raw.next(now), State.REDUCING, now)
         return block
@@ -283,6 +282,13 @@ class Outbox:
     def silent_s(self, channel: Channel, now: float) -> float:
         """For how long its node has shown no progress with second copies."""
         return now - max(self._saved_at[channel.node], channel.heard_at if channel.credit.busy else -math.inf)
+
+    def _node_needs_cores(self, now: float) -> bool:
+        """Whether a new record waits for a node on this machine that lacks nothing but processor time."""
+        if not self.held.records.first_new(now):
+            return False
+        best = min(self._takers(now), default=HOME)
+        return any(channel.node == best and channel.lacks_our_cores(now) for channel in self.channels)
 
     def _has_raw_to_send(self, now: float) -> bool:
         if self.held.for_node or not (self.held.raw and self.reducing):

@@ -52,14 +52,15 @@ class ReducingThreads:
         if not self._outbox.held.raw:
             return
         allowed = min(self._outbox.threads, self._outbox.cores / self._demand)
-        while self._tasks and self._busy < allowed and (blocks := self._take(math.ceil(allowed))):
+        while self._tasks and self._busy < allowed and (blocks := self._take(allowed)):
             self._busy += 1
             self._tasks.create_task(self._work_on(blocks))
 
-    def _take(self, threads: int) -> list[Block]:
+    def _take(self, allowed: float) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, outbox = self._host.now(), self._outbox
-        if self._reducer.reducer is None or not (first := outbox.take_to_reduce(now)):
+        threads, share = math.ceil(allowed), (self._busy + 1) / allowed
+        if self._reducer.reducer is None or not (first := outbox.take_to_reduce(now, share)):
             return []
         blocks, most = (
             [first],
@@ -67,7 +68,7 @@ class ReducingThreads:
         )
         room_frames = MAX_BLOCK_BYTES // (outbox.frame_bytes or MAX_BLOCK_BYTES)
         while len(blocks) < most and (room_frames := room_frames - len(blocks[-1].info)) >= len(first.info):
-            if not (block := outbox.take_to_reduce(now)):
+            if not (block := outbox.take_to_reduce(now, share)):
                 break
             blocks.append(block)
         return sorted(blocks, key=lambda block: block.ticket)
