@@ -66,7 +66,6 @@ def test_a_broken_file_is_named_before_anything_is_written(tmp_path, capsys, opt
     ("line", "instead", "words", "cure"),
     [
         ("clen", "", "distance_mm", ["--distance-mm=120"]),
-        ("adu_per_photon", "adu_per_photon = 30", "calibrat", None),
         ("adu_per_photon", "adu_per_photon = 1\nmask = /m\nmask_file = absent.h5", "absent.h5", None),
     ],
 )
@@ -79,3 +78,11 @@ def test_a_geometry_that_the_nodes_would_refuse_is_refused(tmp_path, capsys, lin
     if cure:
         assert init(tmp_path / "site", "--geom", geom, *cure) == 0
         assert read_cluster(tmp_path / "site/cluster.toml").detector.distance_mm == 120
+
+
+def test_a_calibration_may_be_made_afterwards(tmp_path, capsys):
+    text = tiled_geometry((64, 64), 0.2, 100.0, 12000.0).text()
+    (geom := tmp_path / "a.geom").write_text(re.sub("adu_per_photon = .*", "adu_per_photon = 30", text))
+    assert init(tmp_path / "site", "--geom", geom) == 0
+    assert "Still needed: a calibration" in capsys.readouterr().out
+    assert '\n# calibration = "calibration.npz"' in (tmp_path / "site/cluster.toml").read_text()

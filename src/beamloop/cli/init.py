@@ -80,7 +80,7 @@ def init(
     machines = Machines(*(list(dict.fromkeys(hosts or ())) for hosts in (edge, control, centre, worker)))
     try:
         text = starter_file(machines, names[0], names[1], rate_hz, slots, port, detector)
-        write_checked(cluster_file, text, [path for path in (geom, cell, calibration, mask) if path])
+        needed = write_checked(cluster_file, text, [path for path in (geom, cell, calibration, mask) if path])
         make_credentials(folder / "credentials", map(machine_of, read_cluster(cluster_file).node))
     except OSError as error:
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None
@@ -95,9 +95,8 @@ def init(
         print(
             "No cell is named, so it will be sought in the first hits. If you know it, set `cell` in that file."
         )
-    for name in filter(None, names):
-        if not (folder / name).exists():
-            print(f"Still needed: {folder / name}")
+    for lacking in needed:
+        print(f"Still needed: {lacking}")
     up, whole = f"beamloop up {shlex.quote(str(cluster_file))}", shlex.quote(str(folder.resolve()))
     if not edge:
         print(f"Read the file through, then run: {up}")

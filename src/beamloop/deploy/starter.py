@@ -55,6 +55,10 @@ _EXAMPLES = {
     "calibration": '"calibration.npz"    # Without it, pixels are photon counts.',
     "mask": '"mask.npy"',
 }
+_CALIBRATION = (
+    "a calibration, since this geometry's pixels are not photon counts. Make one with `beamloop calibrate`, and "
+    "name it under [detector]. `up` will not start without it."
+)
 _WITHOUT_A_CELL = "Without it, the cell is sought in the first hits, and offered."
 _ONE_ARCHIVE = """
 # Both archive nodes are on {}. Link DATA/archive1 to a second disk there, or move it to another machine.
@@ -131,8 +135,11 @@ def starter_file(
     return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])
 
 
-def write_checked(cluster_file: Path, text: str, inputs: Sequence[Path]) -> None:
-    """Writes the file, and copies the inputs beside it. If the nodes would refuse them, nothing is left behind."""
+def write_checked(cluster_file: Path, text: str, inputs: Sequence[Path]) -> list[str]:
+    """Writes the file, and copies the inputs beside it. If the nodes would refuse them, nothing is left behind.
+
+    Returns what is still needed. A calibration often is, since its dark frames are taken later.
+    """
     folder = cluster_file.parent
     with ExitStack() as undoing:
         for missing in [it for it in (*reversed(folder.parents), folder) if not it.exists()]:
@@ -146,11 +153,12 @@ def write_checked(cluster_file: Path, text: str, inputs: Sequence[Path]) -> None
                 raise InputError(f"{copy} exists, and differs from {source}. Rename one of them.")
         undoing.callback(cluster_file.unlink, missing_ok=True)
         cluster_file.write_text(text, "utf-8")
-        _check(read_cluster(cluster_file))
+        needed = _check(read_cluster(cluster_file))
         undoing.pop_all()
+    return needed
 
 
-def _check(cluster: Cluster) -> None:
+def _check(cluster: Cluster) -> list[str]:
     """As the edge nodes and the agents do when they start, without compiling any kernel."""
     from beamloop.control.readable import storable_cell
     from beamloop.edge.settings.file_check import try_reading
@@ -161,11 +169,15 @@ def _check(cluster: Cluster) -> None:
 
     if cluster.indexing.cell:
         storable_cell(read_cell(cluster.path(cluster.indexing.cell)).text())
-    if cluster.path(cluster.detector.geometry).exists():
-        try:
-            try_reading(cluster)
-            require_fit_for_live_frames(geometry := geometry_for(cluster), cluster.detector)
-            require_storable(geometry)
-        except InputError as error:
-            options = "--distance-mm, --photon-ev, --calibration and --mask"
-            raise InputError(f"{error} `beamloop init` takes {options}. It has written nothing.") from None
+    if not (path := cluster.path(cluster.detector.geometry)).exists():
+        return [str(path)]
+    try:
+        try_reading(cluster)
+        require_storable(geometry := geometry_for(cluster))
+        require_fit_for_live_frames(
+            geometry, msgspec.structs.replace(cluster.detector, calibration="to come")
+        )
+    except InputError as error:
+        options = "--distance-mm, --photon-ev, --calibration and --mask"
+        raise InputError(f"{error} `beamloop init` takes {options}. It has written nothing.") from None
+    return [] if cluster.detector.calibration or geometry.counts_photons else [_CALIBRATION]
