@@ -50,6 +50,8 @@ class Snapshot(NamedTuple):
     may_be_backup: bool = False
     was_restarted: bool = False  # The whole hutch was, at some time. Only then can there be another past.
     logged: LoggedResults | None = None  # Later snapshots go on with it.
+    # Of a stopped cluster: the keys and values that the control log has, and no store node.
+    witnessed: tuple[tuple[str, bytes], ...] = ()
 
     @property
     def holders(self) -> list[Node]:
@@ -179,7 +181,9 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
             lacking, mark = testimony.noted_after(sequence) if silent else (lacking, testimony.watermark)
             for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(of_the_map(writes), None)
-        snapshot = snapshot._replace(silent=frozenset(silent))
+        snapshot = snapshot._replace(
+            silent=frozenset(silent), witnessed=tuple(it for entry in lacking for it in entry.writes.items())
+        )
     return await _with_old_results(snapshot._replace(may_be_backup=True), None)
 
 

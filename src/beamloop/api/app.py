@@ -14,6 +14,7 @@ from beamloop.api.dashboard import add_dashboard
 from beamloop.api.display import add_display_routes, add_insight_routes
 from beamloop.api.documents import Problem
 from beamloop.api.live.viewer import LiveViewer, add_live_routes
+from beamloop.api.logbook.routes import add_logbook_routes
 from beamloop.api.metrics import add_metrics
 from beamloop.api.quality import add_quality_routes
 from beamloop.api.routes import add_command_routes, add_result_routes
@@ -33,6 +34,7 @@ def make_app(services: Services, trials: Trials, live: LiveViewer, shots: ShotRo
     add_result_routes(routes, services)
     add_command_routes(routes, services)
     add_condition_routes(routes, services.watcher)
+    add_logbook_routes(routes, services)
     add_trial_routes(routes, services, trials)
     add_commissioning_routes(routes, services)
     add_display_routes(routes, services)

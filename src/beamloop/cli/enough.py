@@ -1,5 +1,7 @@
 """`beamloop enough`: the completeness and multiplicity that the indexed orientations predict."""
 
+import time
+from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -9,6 +11,8 @@ from beamloop.model.tags import MOST_JUDGED_TAGS
 
 if TYPE_CHECKING:
     from beamloop.api.wording.completeness_wording import Worded
+
+FIRST_ANSWER_S = 2.5  # The first question begins the merge, which may then take minutes to catch up.
 
 
 def enough(
@@ -41,9 +45,9 @@ def enough(
     with connect(url) as client:
         number, tags = client.current().epoch if epoch is None else epoch, [tag or ""]
         for each in tags:
-            answer = client.completeness(
+            ask = partial(
+                client.completeness,
                 number,
-                wait_s=wait,
                 tag=each,
                 space_group=space_group,
                 resolution_a=resolution,
@@ -51,11 +55,23 @@ def enough(
                 multiplicity=multiplicity,
                 half_width=half_width,
             )
+            began_s = time.monotonic()
+            answer = ask(wait_s=wait if as_json else min(wait, FIRST_ANSWER_S))
+            if not as_json and FIRST_ANSWER_S <= time.monotonic() - began_s < wait:
+                _show_first(answer, wait)
+                answer = ask(wait_s=wait - FIRST_ANSWER_S)
             (print_json if as_json else _show)(answer)
             if answer.predicted is None and each == tags[0]:
                 raise typer.Exit(1)
             if tag is None and not each and len(answer.tags) <= MOST_JUDGED_TAGS + 1:
                 tags += answer.tags
+
+
+def _show_first(answer: "Worded", wait_s: float) -> None:
+    from beamloop.cli._render import plain, show
+
+    show(plain(f"So far{f', tag {answer.aim.tag}' * bool(answer.aim.tag)}: {answer.headline}"))
+    show(plain(f"Waiting up to {wait_s:g} s for newer figures. Ctrl-C ends the wait.", "dim"))
 
 
 def _show(answer: "Worded") -> None:

@@ -60,6 +60,7 @@ def steer(
     confirm: Annotated[
         bool, typer.Option("--confirm", help="Say that a manual knob has been set, and to what.")
     ] = False,
+    why: Annotated[str, typer.Option(help="Your reason, for the logbook.")] = "",
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
 ) -> None:
     """Move one or more knobs. Exits with 0 if accepted, 1 if rejected or failed, and 3 if the outcome is unknown."""
@@ -86,7 +87,14 @@ def steer(
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else unknown
         sent_s = time.monotonic()
         reply = client.steer(
-            targets, step=steps, stop=stop, confirm=confirm, cell=cell_text, epoch=epoch, id=command_id
+            targets,
+            step=steps,
+            stop=stop,
+            confirm=confirm,
+            cell=cell_text,
+            why=why,
+            epoch=epoch,
+            id=command_id,
         )
         epoch = reply.epoch or (client.last_command.epoch if client.last_command else epoch)
         if as_json:

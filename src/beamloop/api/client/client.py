@@ -27,6 +27,7 @@ from beamloop.api.commissioning import plan as planning
 from beamloop.api.conditions.documents import Acknowledgement, Situation
 from beamloop.api.documents import Instrument
 from beamloop.api.held import aged
+from beamloop.api.logbook.entries import Entry
 from beamloop.api.wording.completeness_wording import Worded
 from beamloop.api.wording.quality_wording import WordedMerge
 from beamloop.api.wording.wording import METRIC_NAMES, STOP_CAME_TOO_LATE
@@ -228,6 +229,7 @@ class Client(ShotCalls):
         confirm: bool = False,
         cell: str | None = None,
         reindex: Reindex | None = None,
+        why: str = "",
         epoch: int | None = None,
         id: str | None = None,
         timeout_s: float = DECIDED_WITHIN_S,
@@ -238,6 +240,7 @@ class Client(ShotCalls):
         It is issued against `epoch`: by default the one that this client last showed, or that its own commands have
         led to, so that it is rejected if somebody else has moved since. A stop is issued against the newest epoch,
         shown or not. The reply is `unknown` if no decision was heard within `timeout_s`; then `retry()` asks again.
+        `why` goes into the logbook.
         """
         fields = {
             "set": {**(set or {}), **knobs},
@@ -247,7 +250,10 @@ class Client(ShotCalls):
             "cell": cell,
             "reindex": reindex,
             "by": self._name,
+            "note": why,
         }
+        if why and not any(fields[name] for name in ("set", "step", "stop", "confirm", "reindex")):
+            raise InputError("`why` goes with a move. For a note alone, call `note`.")
         return self._sender.prepare(fields, epoch, id)(timeout_s)
 
     def count_decisions(self) -> int:
@@ -314,11 +320,24 @@ class Client(ShotCalls):
         return self.get("exclusions", list[Exclusion])
 
     def _edit_data_sets(self, **fields: object) -> Exclusion:
-        reply = self._sender.edit_data_sets(fields | {"by": self._name}, DECIDED_WITHIN_S)
+        number = self.decision(self._record(fields)).exclusion
+        return next(it for it in self.exclusions() if it.number == number)
+
+    def note(self, text: str) -> None:
+        """Add a note to the logbook. It returns once the note is as safe as any command."""
+        if not text.strip():
+            raise InputError("The note is empty.")
+        self._record({"note": text.strip()})
+
+    def logbook(self, last: int = 50) -> list[Entry]:
+        """The newest notes, changes and conditions, oldest first. 0 gives all."""
+        return self.get(f"logbook?last={last}", list[Entry])
+
+    def _record(self, fields: dict[str, object]) -> Reply:
+        reply = self._sender.record(fields | {"by": self._name}, DECIDED_WITHIN_S)
         if reply.status != "accepted":
             raise (InputError if reply.status == "rejected" else Unreachable)(reply.reason)
-        number = self.decision(reply).exclusion
-        return next(it for it in self.exclusions() if it.number == number)
+        return reply
 
     def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:
         """What a sample of hits says about the geometry and the cell. It waits for the epoch's first."""

@@ -149,8 +149,8 @@ class CommandSender:
 
         return send
 
-    def edit_data_sets(self, fields: dict[str, Any], timeout_s: float) -> Reply:
-        """Send a `leave_out` or `take_back`. It rests on no epoch, and follows no other command."""
+    def record(self, fields: dict[str, Any], timeout_s: float) -> Reply:
+        """Send a `leave_out`, a `take_back` or a `note`. It rests on no epoch, and follows no other command."""
         fields = fields | {"id": secrets.token_hex(8), "epoch": 0, "experiment": self.experiment}
         return self._post(checked(fields, Command, "command"), time.monotonic() + timeout_s)
 
@@ -371,7 +371,7 @@ class CommandSender:
     def _note_decided(self, command: Command, reply: Reply) -> None:
         if undecided := self._undecided.pop(command.id, None):
             command = undecided.command
-        if reply.status != "accepted" or command.edits_data_sets:
+        if reply.status != "accepted" or command.only_records:
             return
         self._own.append(command.id)
         ended = Mark(command.epoch if reply.epoch is None else reply.epoch, command.id)

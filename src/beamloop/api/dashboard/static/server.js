@@ -8,7 +8,7 @@ import { byId, setText } from "./page.js";
 export const ANSWER_WITHIN_MS = 5000;
 const NO_ANSWER = "No answer came in time."; // The API may be busy with this question alone, while results still come.
 // What waits for the ledger or for the store holds up only its like.
-const LANES = { ledger: /\/(summary|plots|hit|completeness|against)\b|^(user-metrics|glimpse|live|map)/, results: /^(cards|timeline|history|instrument|epochs\/\d+$)/, control: /./ };
+const LANES = { ledger: /\/(summary|plots|hit|completeness|against)\b|^(user-metrics|logbook|glimpse|live|map)/, results: /^(cards|timeline|history|instrument|epochs\/\d+$)/, control: /./ };
 
 export const now = () => performance.now() / 1000;
 export const pause = (seconds) => new Promise((resume) => setTimeout(resume, 1000 * seconds));

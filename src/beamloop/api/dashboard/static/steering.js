@@ -130,10 +130,12 @@ async function move() {
   const typed = filled().map(([, { input }]) => [input, input.value]);
   byId("move").disabled = true;
   const fields = await formFields("Enter a new value for at least one knob.");
-  const reply = fields && (await submit({ ...fields, across_series: true }));
+  const note = byId("why").value.trim();
+  const reply = fields && (await submit({ ...fields, across_series: true, ...(note && { note }) }));
   wasRejected = reply?.status === "rejected";
   if (reply?.status === "accepted") {
     const ended = reply.epoch ?? fields.epoch;
+    if (byId("why").value.trim() === note) byId("why").value = "";
     for (const [input, sent] of typed) if (input.value === sent) input.value = "";
     seenEpoch = filled().length ? ended : null;
     askedAgainst = manual.some((knob) => knob in fields.set) ? ended : null;

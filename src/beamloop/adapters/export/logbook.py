@@ -1,0 +1,45 @@
+"""The logbook, as a part of the shift report."""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
+from html import escape
+
+from beamloop.adapters.snapshot import Snapshot
+from beamloop.api.conditions.past import EVENT_PREFIX, events_among
+from beamloop.api.logbook.entries import Entry, in_order, of_commands, of_conditions, of_turns_by_hand
+from beamloop.api.logbook.stored import PREFIXES, decisions_among
+from beamloop.api.wording.wording import clock_time
+from beamloop.config.cluster import Node
+from beamloop.control.store import Store
+from beamloop.errors import Unreachable
+
+
+async def read_logbook(snapshot: Snapshot) -> list[Entry] | None:
+    """None if no store node answers. Those of a stopped cluster each answer from their own disk."""
+
+    async def scan(node: Node) -> dict[str, bytes] | None:
+        with closing(Store(snapshot.host, [node.address], restoring=True)) as store, suppress(Unreachable):
+            return await store.scan(*PREFIXES, EVENT_PREFIX)
+        return None
+
+    scans = [it for it in await asyncio.gather(*map(scan, snapshot.cluster.nodes("store"))) if it is not None]
+    if not scans and not snapshot.witnessed:
+        return None
+    entries = max(scans, key=lambda it: sum(map(len, it.values())), default={}) | dict(snapshot.witnessed)
+    commands = of_commands(await decisions_among(entries))
+    return in_order(
+        commands, of_turns_by_hand(snapshot.results.values()), of_conditions(events_among(entries))
+    )
+
+
+def logbook_html(entries: Sequence[Entry] | None) -> Iterator[str]:
+    if entries is None:
+        yield "<p>The logbook is left out, since the control store did not answer. Export again to add it.</p>"
+    elif entries:
+        yield "<h2>Logbook of the whole experiment</h2>"
+        yield "<table><tr><th>When</th><th>Who</th><th>What</th><th>Why</th></tr>"
+        for entry in entries:
+            cells = clock_time(entry.unix_s, "%Y-%m-%d %H:%M:%S"), entry.by, entry.text, entry.why
+            yield "<tr>" + "".join(f"<td>{escape(cell)}</td>" for cell in cells) + "</tr>"
+        yield "</table>"

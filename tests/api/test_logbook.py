@@ -1,0 +1,115 @@
+"""Notes, changes and conditions in one logbook: in the terminal, on the page, in the report, and after a loss."""
+
+# ruff: noqa: F811
+
+import asyncio
+import json
+from contextlib import closing
+
+import pytest
+from playwright.sync_api import expect
+
+import beamloop
+from beamloop.adapters.export.logbook import logbook_html, read_logbook
+from beamloop.adapters.snapshot import Snapshot
+from beamloop.api.agent_record import read_head
+from beamloop.api.logbook.entries import of_turns_by_hand
+from beamloop.api.trials.trial_runner import TrialRunner
+from beamloop.control.agent import packing
+from beamloop.control.store import open_store
+from beamloop.errors import InputError
+from beamloop.net.real import RealHost
+from tests.api.support import make_result, wait_until
+from tests.api.test_client_steering import run  # noqa: F401 (a fixture)
+from tests.control.bench import Bench
+from tests.control.test_long_history import restart
+
+MARKUP = "<img src=x> [/bold]\x1b[2J"
+
+
+def test_a_note_outlasts_packing_and_the_loss_of_the_store_and_is_text_in_the_report(monkeypatch):
+    monkeypatch.setattr(packing, "RECENT", 4)
+    monkeypatch.setattr(packing, "DECISIONS_A_PACKING", 2)
+    bench = Bench(lane=False, recorded=True)
+
+    async def story():
+        for _ in range(2):
+            assert (await bench.send(id="n", note=MARKUP, by="ana")).status == "accepted"
+        for step in range(10):
+            await bench.change(step={"jet_um": 1.0}, note="drift" * (step == 0))
+        await asyncio.sleep(12)
+        assert await bench.store.scan("old-commands/")
+        restart(bench, ["store0", "agent0", "agent1"], ["store0"])
+        await asyncio.sleep(12)
+        entries = await read_logbook(Snapshot(bench.world.host("export"), bench.cluster, bench.map, {}))
+        note, first, *later = entries
+        assert (note.kind, note.by, note.text, first.why, len(later)) == ("note", "ana", MARKUP, "drift", 9)
+        assert note.unix_s <= first.unix_s < later[-1].unix_s
+        assert "<img" not in (page := "".join(logbook_html(entries))) and "&lt;img" in page
+
+    bench.run(story)
+
+
+def test_a_turn_by_hand_is_a_change_by_nobody():
+    turned = make_result(
+        warnings=("ice: Much.", "readback: jet_um was changed to 5 by hand."), began_unix_s=9.0
+    )
+    [entry] = of_turns_by_hand([make_result(), turned])
+    assert (entry.unix_s, entry.by, entry.text) == (9.0, "", "jet_um was changed to 5 by hand.")
+
+
+def test_the_terminal_shows_who_changed_what_and_why_among_notes_and_conditions(hutch, run, monkeypatch):
+    monkeypatch.setenv("USER", "ana")
+    assert run("note", "new", "nozzle", MARKUP)[0] == 0
+    assert run("steer", "jet_um=5", "--why", "it drifted")[0] == 0
+    assert run("steer", "jet_um=999")[0] == 1
+    hutch.settled(after=0)
+    hutch.stop("agent0")
+    wait_until(lambda: "Steering is out of order, and that has not ended" in run("log")[1])
+    lines = [line[17:] for line in run("log")[1].splitlines() if "ana" in line]
+    assert lines == [
+        "note       ana: new nozzle <img src=x> [/bold]?[2J",
+        "change     ana: Set jet_um to 5. Why: it drifted",
+    ]
+    assert json.loads(run("log", "--last", "1", "--json")[1])["kind"] == "condition"
+
+
+def test_a_note_ends_no_tune_and_a_trial_is_one_entry(hutch, monkeypatch):
+    with beamloop.connect(hutch.urls, name="ben") as ben:
+        ben.current()
+        ben.try_setting(jet_um=4)
+        [entry] = (it for it in ben.logbook() if it.kind == "change")
+        assert entry.by == "ben (trial)" and entry.text.startswith("Ran a trial")
+        monkeypatch.setattr(TrialRunner, "_conduct", lambda _: asyncio.Event().wait())
+        tune = ben.tune(jet_um=(-5, 5), hold=True)
+        ben.note("Lunch.")
+        for text in (" ", "x" * 1001):
+            with pytest.raises(InputError):
+                ben.note(text)
+        head = hutch._call(read_head_of(hutch))
+        assert head.trial_lock.allows(tune.request.id)
+
+
+async def read_head_of(hutch):
+    with closing(open_store(RealHost("test"), hutch.cluster)) as store:
+        return await read_head(store)
+
+
+@pytest.mark.system
+def test_the_page_adds_a_note_once_though_its_answer_is_lost_and_keeps_the_reason_of_a_move(hutch, page):
+    page.goto(hutch.urls[0])
+    expect(page.locator("#title")).to_have_text("First setting")
+    page.fill("[name=jet_um]", "5")
+    page.fill("#why", "it drifted")
+    page.click("#move")
+    expect(page.locator("#why")).to_have_value("")
+    page.route("**/commands", lambda route: route.fetch() and route.abort(), times=1)
+    page.fill("#note", "<b>new nozzle</b>")
+    page.press("#note", "Enter")
+    expect(page.locator("#note-reply")).to_contain_text("may not be saved")
+    page.press("#note", "Enter")
+    expect(page.locator("#note-reply")).to_have_text("The note is saved.")
+    page.locator("#entries").evaluate("(table) => table.scrollIntoView()")
+    expect(page.locator("#entries :is(.note, .change) td:last-child")).to_have_text(
+        ["<b>new nozzle</b>", "Set jet_um to 5. Why: it drifted"]
+    )
