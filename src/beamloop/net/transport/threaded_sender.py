@@ -19,8 +19,9 @@ from beamloop.net.transport import pumps
 from beamloop.net.transport.sockets import AT_ONCE_BYTES, FRAME_BUFFER_BYTES, send_at_once
 from beamloop.net.transport.stream import StreamConnection
 
-# The queue is short, so that a frame that has been sent is soon reduced, and one that has not can still go elsewhere.
-_DRAINED_BYTES = 2 << 20
+# The queue is short, so that a frame that has not been sent can still go elsewhere. But it holds several records,
+# since a busy lane's event loop fills it only a hundred times a second.
+_DRAINED_BYTES = 16 << 20
 _LEND_FROM_BYTES = 1 << 20
 # Linux doubles the size that it is asked for, at each end, and may go a little beyond it.
 _IN_FLIGHT_BYTES = 5 * FRAME_BUFFER_BYTES
