@@ -24,6 +24,8 @@ GROUPS = {
         "tune",
         "advice",
         "reindex",
+        "note",
+        "log",
         "epochs",
         "compare",
         "enough",
