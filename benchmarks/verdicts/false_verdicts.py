@@ -2,7 +2,8 @@
 
 python -m benchmarks.verdicts.false_verdicts [--moves N] [--trace FILE] [--only WORD] [--shard I/N] [--seed N]
 
-Each jet is played with the knob that its case declares. Unless its moves upset it, it is also played without a wait.
+Each jet is played with the `upset_s` that its case declares, with the default wait, and with no wait unless its moves
+upset it.
 """
 
 import argparse
@@ -38,7 +39,12 @@ def all_cases(traces: list[Path]) -> list[Case]:
         *cases.WITHOUT_CENTRE_TRUST,
     ]
     calm = [case for case in found if case.tests_only_the_jet and not _moves_touch_the_jet(case)]
-    return [*found, *(replace(case, declared_s=0.0) for case in calm)]
+    declared = [case for case in found if case.tests_only_the_jet and case.declared_s]
+    return [
+        *found,
+        *(replace(case, declared_s=0.0) for case in calm),
+        *(replace(case, declared_s=None) for case in declared),
+    ]
 
 
 def _moves_touch_the_jet(case: Case) -> bool:

@@ -1,7 +1,7 @@
 """Time to verdict on real processes, sockets and disks: drills of twofold changes, with one in six of no effect.
 
     python -m benchmarks.verdicts.verdict_drill [--expensive] [--link-down] [--drifting] [--centre-only] [--small]
-        [--changes N] [--stay-s S] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
+        [--no-wait] [--edge-dies] [--changes N] [--stay-s S] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
 
 Each drill adds a line to the --pool file, and the figures are of all its lines. So files from several machines can be
 joined with `cat`, and read with `--drills 0`. A drill needs about 12 cores, and 1 GB in the folder for each change.
@@ -36,6 +36,8 @@ MODES = {
     "link_down": "the link fails at about the first move, and stays down until the last frame",
     "drifting": "a jet of 38%% over 18 s, and moves of 0.4 s. It is judged at p95",
     "centre_only": "index nothing at the hutch",
+    "no_wait": "the knob declares that it cannot upset the jet, in place of 1.2 s",
+    "edge_dies": "an edge node loses its power at every fifth move, and is back two moves later",
     "small": "2 kHz with 8 to 32%% hits, two edge nodes and one indexer, which fits four cores",
 }
 
@@ -117,15 +119,20 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
     checks = {"max_wrong_verdicts": 3 * options.changes, "min_on_time_share": 0.0}
     duration_s, down_s = FIRST_S + options.stay_s * options.changes, FIRST_S + random.uniform(-0.5, 1.0)
     faults = [{"at_s": down_s, "kind": "link_down", "for_s": duration_s - down_s}] * options.link_down
-    scenario = scenario_of(options, ladder[first], moves, duration_s=duration_s, checks=checks, fault=faults)
+    for number, move in enumerate(moves[2:-2:5] * options.edge_dies):
+        at_s, target = move["at_s"] + random.uniform(-0.3, 0.7), f"edge:{number % 4}"
+        faults.append({"at_s": at_s, "kind": "power_loss", "target": target, "for_s": 2 * options.stay_s})
+    more = {"instrument": {"upset_s": 0.0}} if options.no_wait else {}
+    scenario = scenario_of(
+        options, ladder[first], moves, duration_s=duration_s, checks=checks, fault=faults, **more
+    )
     if options.small:
         detector, nodes = (
             replace(scenario.detector, rate_hz=2000.0),
-            replace(scenario.nodes, edge=2, remote=1),
+            replace(scenario.nodes, edge=4 if options.edge_dies else 2, remote=1),
         )
-        scenario = replace(
-            scenario, detector=detector, nodes=nodes, traffic=replace(scenario.traffic, lane_weights=(3, 2))
-        )
+        traffic = replace(scenario.traffic, lane_weights=(3, 2, 2, 1)[: nodes.edge])
+        scenario = replace(scenario, detector=detector, nodes=nodes, traffic=traffic)
     return replace(
         scenario,
         nodes=replace(scenario.nodes, hutch_indexing=not options.centre_only),
@@ -136,7 +143,9 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
 def yield_deadline_s(options: argparse.Namespace) -> float:
     if options.centre_only and options.expensive:
         return 4.0
-    return 1.5 if (options.link_down or options.expensive) and not options.drifting else 2.0
+    return (
+        1.5 if (options.link_down or options.expensive or options.no_wait) and not options.drifting else 2.0
+    )
 
 
 def run_one(options: argparse.Namespace) -> Drill:

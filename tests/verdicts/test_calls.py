@@ -338,7 +338,7 @@ def test_a_dark_lane_is_known_by_its_number_when_its_loss_could_have_been_the_hi
 
 
 @pytest.mark.parametrize("hit_share", [0.02, 0.16, 0.6])
-@pytest.mark.parametrize("dark_lanes", [0, 2])
+@pytest.mark.parametrize("dark_lanes", [0, 2, 8])
 def test_a_dark_lane_does_not_excuse_the_hits_that_other_lanes_lose(hit_share, dark_lanes):
     review = calm_review()
     dealt(review, 0, hit_share, 10)
@@ -378,3 +378,14 @@ def test_a_twofold_change_is_called_once_the_jet_has_settled_and_a_smaller_one_l
 
 def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():
     assert seconds_to_call(1.45, slow_swing=0.1) > max(1.6, 1.3 * seconds_to_call(1.45))
+
+
+@pytest.mark.parametrize("hit_share", [0.04, 0.3])
+@pytest.mark.parametrize("lost_before", [0.0, 0.3])
+def test_an_overload_does_not_excuse_the_hits_that_go_missing_beside_it(hit_share, lost_before):
+    review = calm_review()
+    for number, (kept, lost_hits) in enumerate([(1.0, lost_before), (0.5, 0.6)]):
+        hand, hits = Hand(review, number, number * 1_000_000), flags(hit_share, 10, number)
+        in_time = np.arange(len(hits)) % 400 < 400 * kept
+        hand.capture(hits, in_time & ~(hits & flags(lost_hits, 10, 7)))
+    assert "worse" not in calls(hand.report().verdict)

@@ -3,10 +3,13 @@
 import numpy as np
 import pytest
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.hutch_sample import FIRST_HITS, LATER_HITS
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.results import Verdict
-from tests.ledger.entries_by_epoch import BLANK, HIT, Hand, calm_review, flags
+from beamloop.verdicts.shift.knob_memory import KnobMemory
+from tests.ledger.entries_by_epoch import BLANK, GRID, HIT, Hand, flags
 
 
 def share_of(share):
@@ -15,8 +18,8 @@ def share_of(share):
 
 
 class Scene:
-    def __init__(self):
-        self.review = calm_review()
+    def __init__(self, upset_s=1.2):
+        self.review = VerdictState(GRID, memory=KnobMemory({"jet_um": KnobConfig(upset_s=upset_s)}))
         self.hutch = HutchReview(self.review)
         self.hands, self.hits, self.indexed_here = [], [], []
 
@@ -160,11 +163,20 @@ def test_a_checkpoint_keeps_every_epochs_verdict_without_indexing_again():
     assert [verdict.yield_ for verdict in before] == ["worse", "better", "worse"]
 
 
+@pytest.mark.parametrize(("upset_s", "dense_slices"), [(0.0, 40), (1.2, 64), (None, 130)])
+def test_the_sample_stays_dense_until_two_seconds_after_the_verdicts_wait(upset_s, dense_slices):
+    scene = Scene(upset_s)
+    scene.run(0.6, seconds=1)
+    scene.run(0.6, seconds=8)
+    sampled = scene.hutch.tallies(1, 0, 160)["answered"].tolist()
+    assert sampled == [FIRST_HITS] * dense_slices + [LATER_HITS] * (160 - dense_slices)
+
+
 def test_the_indexer_may_work_without_a_pause_only_while_a_new_verdict_waits_for_it():
     scene = Scene()
     scene.run(0.2)
     awaited = []
-    for seconds, share in (0.5, 0.2), (3.0, 0.2), (1.5, 0.02):
+    for seconds, share in (0.5, 0.2), (3.5, 0.2), (1.5, 0.02):
         scene.run(share, seconds)
         awaited.append(scene.hutch.is_awaited(len(scene.hands) - 1))
     assert awaited == [True, False, False]

@@ -88,4 +88,5 @@ def test_the_sweep_also_runs_without_the_fold_and_the_scheduler():
 
 @LATE
 def test_twofold_changes_on_a_calm_jet_are_called_within_two_seconds():
-    assert all(change.time_s("yield_") <= 2 for change in few_direct_changes())
+    changes = play(replace(SPEED[0], changes_a_run=10), run=3, seed=1, direct=True, sparing=True)
+    assert all(change.time_s("yield_") <= 2 for change in changes)

@@ -66,9 +66,6 @@ def test_a_twofold_change_is_called_behind_the_dip():
     assert not any(change.wrong or change.remade for change in changes)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Slower than in 0.6.0: a young shift can hardly tell a dip from drift."
-)
 def test_every_twofold_change_behind_the_first_dips_is_called_within_eleven_seconds():
     changes = changes_of("behind the dip", runs=2, moves=10, stay_s=15)
     assert all(change.time_s("yield_") <= 11 for change in changes)

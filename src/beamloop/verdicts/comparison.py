@@ -30,7 +30,14 @@ from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
-from beamloop.verdicts.risk import ALLOWED, GAP_RISK, STEP_FEAR, UNSEEN_STEP_SHARE, early_strictness
+from beamloop.verdicts.risk import (
+    ALLOWED,
+    GAP_RISK,
+    QUICK_STRICTNESS,
+    STEP_FEAR,
+    UNSEEN_STEP_SHARE,
+    early_strictness,
+)
 from beamloop.verdicts.shams import widening
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
 
@@ -138,7 +145,8 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
 def quick_signs(pair: Pair, metrics: Collection[str]) -> dict[str, float]:
     """The sign of each of these rates that would be called, if the move could make no upset."""
     ends, calls, signs = _ends(pair, pair.later.quick or pair.later.start), dict[str, Call](), {}
-    strictness = early_strictness(pair.later.seconds * HORIZON_S / QUICK_S)  # Its looks end so much sooner.
+    # Its looks end so much sooner.
+    strictness = QUICK_STRICTNESS * early_strictness(pair.later.seconds * HORIZON_S / QUICK_S)
     may_hide_a_step = (pair.move_s or 0.0) > UNSEEN_STEP_SHARE * pair.earlier.lessons.watched_s
     for metric in (metric for metric in STANDARDS if metric in ends and metric != "resolution"):
         ratio = ends[metric].without_fear().widened(LEAST_GAP_BOUND * may_hide_a_step)

@@ -174,7 +174,7 @@ class Standard:
         deviations = (changes * spreads + centres * variances) / np.sqrt(
             spreads * variances * (spreads + variances)
         )
-        idle = IDLE_SHARE / (1 - IDLE_SHARE) * ratio.errors.feared.dot(density(changes, variances))
+        idle = IDLE_SHARE / (1 - IDLE_SHARE) * ratio.errors.expected.dot(density(changes, variances))
         total = likely.sum() + idle
         return float((likely * ndtr(deviations)).sum() / total), float(
             (likely * ndtr(-deviations)).sum() / total

@@ -49,6 +49,11 @@ class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """For the sum of two independent averages. What is feared of each is not feared of both at once."""
         return Errors(*_sums(*msgspec.structs.astuple(self), *msgspec.structs.astuple(other)))
 
+    def fearing(self, weight: float, variance: float) -> "Errors":
+        """With this further error, which is not expected but feared with this weight."""
+        more = 0.0, weight, self.mean, self.variance + variance
+        return Errors(*map(np.append, msgspec.structs.astuple(self), more))
+
     def negated(self) -> "Errors":
         return Errors(self.expected, self.feared, -self.centres, self.variances)
 

@@ -9,14 +9,16 @@ ALLOWED = 0.05
 # of the filters', the chance of a false call is then under 1 / odds, however often anyone looks. It is in fact three to
 # five times smaller, since only a change near the edge of what can be seen can be faked. The odds are set by that
 # measured chance. The hit rate comes first, and yield mostly errs together with it.
-ODDS = {"hit_rate": 8.0, "index_rate": 60.0, "yield": 90.0, "resolution": 60.0}
+ODDS = {"hit_rate": 6.0, "index_rate": 60.0, "yield": 90.0, "resolution": 60.0}
 # Once one of its two factors has been called, the move has an effect or the verdict is false already.
-YIELD_ODDS_AFTER_A_FACTOR = 5.0
+YIELD_ODDS_AFTER_A_FACTOR = 3.0
+# The quick statement fears no upset and no unseen step, so its odds are this much higher.
+QUICK_STRICTNESS = 1.4
 # All tags together, until the verdict on all frames or a changed contrast shows that the move had an effect.
 TAGS_SHARE = 0.00125
 # A step of the jet during a move fakes a large change at once, so it gets no such discount, and is feared this much
 # more than it is expected.
-STEP_FEAR = 3.0
+STEP_FEAR = 4.0
 # What the jet did unwatched during a long move is drawn once, so a plain bound on it is valid too.
 GAP_RISK = 0.015
 # A jet may step in ways that it has not shown yet. Whatever the rate of its steps, the chance that none came in a time

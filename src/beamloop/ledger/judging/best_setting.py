@@ -158,6 +158,10 @@ class BestSetting:
         rivals, trials = self._rivals_of(epoch_entries), self._join.columns.of(_trial_of, np.uint32)
         rivals = rivals[rivals <= epoch_entries.epoch.number]
         if trials.any():
+            # The loser of a trial is left out. So until its winner can compete, a setting worse than both would lead.
+            newest = int(rivals.max(initial=0))
+            if self._join.columns.of(_has_won, bool)[newest] and not self._ranking.has_yield(newest):
+                return None
             rivals = yield from self._without_losers(
                 rivals[~_passing(trials)[rivals]], np.flatnonzero(trials)
             )

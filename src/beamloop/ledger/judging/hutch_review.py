@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger.judging.hutch_sample import FIRST_S, NEAR_S, HutchSample
+from beamloop.ledger.judging.hutch_sample import NEAR_S, HutchSample
 from beamloop.ledger.judging.sample import SampledEntries
 from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.ledger.judging.verdict_state import SHOWN_STEPS, VerdictState
@@ -144,7 +144,7 @@ class HutchReview:
     def is_awaited(self, number: int) -> bool:
         """Whether people have just moved to this epoch, and wait for a verdict that rests on the hutch's sample."""
         sample, shown = self._samples.get(number), self._shown.get(number)
-        if sample is None or sample.epoch_entries.captured > FIRST_S * sample.epoch_entries.rate_hz:
+        if sample is None or sample.epoch_entries.captured > sample.awaited_s * sample.epoch_entries.rate_hz:
             return False
         return shown is not None and (shown.indexer, shown.yield_) == ("hutch", "undecided")
 
@@ -200,6 +200,13 @@ class HutchReview:
         """The centre's choice, unless the hutch prefers a setting for which the centre has no figures."""
         return finish(self.search_best(among))
 
+    def has_yield(self, number: int) -> bool:
+        """Whether either indexer knows enough of it to set it against other settings."""
+        return self._centre.has_yield(number) or self._has_enough(number)
+
+    def _has_enough(self, number: int) -> bool:
+        return bool((found := self.findings(number)) and found.result.hits_sampled >= ENOUGH_HITS)
+
     def contenders(self, numbers: Table) -> Table:
         return np.union1d(self._centre.contenders(numbers), self._review.contenders(numbers))
 
@@ -209,7 +216,7 @@ class HutchReview:
         chosen = yield from centre.search_best(among)
         at_hutch = among[self._shown_from_here.mask(among.max(initial=0) + 1)[among]]
         unknown = centre.without_yield(at_hutch)[::-1][:MOST_LOOKED_AT].tolist()
-        if not any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown):
+        if not any(map(self._has_enough, unknown)):
             return chosen
         ours = yield from own.search_best(among)
         if ours is None or chosen is None or own.has_yield(chosen):
@@ -289,8 +296,9 @@ class HutchReview:
                 self._restored.add(number)
 
     def _new_sample(self, epoch_entries: SampledEntries) -> HutchSample:
-        self._restored.discard(epoch_entries.epoch.number)
-        self._samples[epoch_entries.epoch.number] = sample = HutchSample(epoch_entries, self._centre.grid)
+        self._restored.discard(number := epoch_entries.epoch.number)
+        sample = HutchSample(epoch_entries, self._centre.grid, self._centre.wait_s(number))
+        self._samples[number] = sample
         return sample
 
     def _sampled_epochs(self) -> list[int]:

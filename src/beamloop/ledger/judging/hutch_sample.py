@@ -18,7 +18,7 @@ from beamloop.model.records import Status, Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.counts.tally import TALLY, count_slice
 
-# Hits of a slice: 400 a second while the verdict on a move is awaited, and 100 a second from then on.
+# Hits of a slice: 400 a second until this long after the verdict's wait, and 100 a second from then on.
 FIRST_HITS, FIRST_S, LATER_HITS = 20, 2.0, 5
 # A verdict rests mostly on this time on either side of a move. Other slices that the indexer did not get to stay out.
 NEAR_S = 5.0
@@ -34,7 +34,8 @@ _PICK = np.dtype([("row", "<i4"), ("status", "u1"), ("resolution_a", "<f4")])
 class HutchSample(Sample):
     """Tallies an epoch like any sample, but with the hutch's outcomes. None of them is ever in `sent`."""
 
-    def __init__(self, epoch_entries: SampledEntries, grid: Grid) -> None:
+    def __init__(self, epoch_entries: SampledEntries, grid: Grid, wait_s: float) -> None:
+        """`wait_s` is how long the verdict on this epoch must wait for an upset."""
         super().__init__(
             epoch_entries,
             np.zeros((0, FIRST_HITS), _PICK),
@@ -43,6 +44,7 @@ class HutchSample(Sample):
             np.zeros((0, 2), np.int64),
         )
         self._grid = grid
+        self.awaited_s = min(wait_s, NEAR_S) + FIRST_S
         self._noted: set[int] = set()  # Slices with outcomes that are not tallied yet.
         self._due: set[int] = set()  # Slices that may have hits to be indexed.
 
@@ -131,7 +133,7 @@ class HutchSample(Sample):
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.epoch_entries.first_frame_of(index)
         keys = order_keys(self.epoch_entries.epoch.run, first_frame, entries)
-        size = FIRST_HITS if index * self.epoch_entries.slice_s < FIRST_S else LATER_HITS
+        size = FIRST_HITS if index * self.epoch_entries.slice_s < self.awaited_s else LATER_HITS
         own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
         self._tally(row, first_frame, own, answered)
         if picked > answered.sum():

@@ -20,7 +20,7 @@ from beamloop.ledger.judging.tag_review import TagReview
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
-from beamloop.model.results import IndexedRate, Interval, JetStep, Verdict
+from beamloop.model.results import IndexedRate, Interval, JetStep, SoFar, Verdict
 from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
@@ -43,8 +43,9 @@ from beamloop.verdicts.whole_epochs import Figures, with_whole_epochs
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
 # it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.
-WORTH_WEIGHING = 0.02
-UPDATES_PUT_OFF, SLICES_AN_UPDATE, SENT_AN_UPDATE = 5, 2000, 2000
+WORTH_WEIGHING = 0.05
+UPDATES_PUT_OFF, SLICES_AN_UPDATE, SENT_AN_UPDATE = 10, 2000, 2000
+UPDATE_S = 0.05  # The usual time between updates. Rarer ones count by their time.
 SHOWN_STEPS = 8
 
 
@@ -73,6 +74,7 @@ class _Weighed(NamedTuple):
     """How far an epoch had got when it was last weighed."""
 
     counts: tuple[int, int] = (0, 0)  # Of frames and outcomes.
+    seconds: float = 0.0
     updates_since: int = 0
 
 
@@ -107,6 +109,7 @@ class VerdictState:
         self._tags = TagReview(self._history, self.samples, config, store.mapping(f"{name} tags", bytes))
         self._outdated: set[int] = set()
         self._without_end: int | None = None  # The epoch that was running when it was last weighed.
+        self._stated: tuple[object, SoFar] = None, SoFar()  # Of the running epoch, and what they rest on.
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
 
@@ -132,10 +135,27 @@ class VerdictState:
         grown = any(
             abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(epoch_entries), then.counts, strict=True)
         )
-        size = len(sample.tallies) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
-        overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, size)
+        put_off = max(
+            UPDATES_PUT_OFF, len(sample.tallies) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
+        )
+        overdue = then.updates_since + 1 >= put_off or self._has_aged(
+            number, then.seconds, put_off * UPDATE_S
+        )
         if grown or overdue or not self._history.has_evidence(number):
             self._outdated.add(number)
+
+    def _has_aged(self, number: int, then_s: float, most_s: float) -> bool:
+        """Whether it has run on for long enough. Just after its verdict's wait, every slice tells much."""
+        if not self._is_running(number):
+            return False
+        now_s, wait_s = self._history.spans[number].seconds, self._history.evidence(number).wait_s
+        return now_s - then_s > (
+            min(WORTH_WEIGHING * (now_s - wait_s), most_s) if now_s >= wait_s else most_s
+        )
+
+    def wait_s(self, number: int) -> float:
+        """How long the verdict on this epoch must wait for an upset."""
+        return self._history.upset_bound(number).wait_s
 
     def version_of(self, number: int) -> int:
         """The indexing version of the epoch's sample and evidence."""
@@ -191,10 +211,21 @@ class VerdictState:
         self.evidence(max(number, against))
         verdict = self._history.verdict(number, against)
         if self.is_steady(number) and against == self.reference_of(number):
-            verdict = replace(
-                verdict, so_far=statements(self._history, self.samples.get(number), number, verdict)
-            )
+            verdict = replace(verdict, so_far=self._so_far(number, verdict))
         return with_whole_epochs(verdict, self._figures(number), self._figures(against))
+
+    def _so_far(self, number: int, verdict: Verdict) -> SoFar:
+        """Like the verdict, the statements wait for new evidence."""
+        history, sample = self._history, self.samples.get(number)
+        if sample is None or not self._is_running(number):
+            return statements(history, sample, number, verdict)
+        basis = history.evidence(number), history.evidence(verdict.against), sample.is_current
+        if (
+            self._stated != (basis, (last := self.last_verdict(number)).so_far)
+            or last.against != verdict.against
+        ):
+            self._stated = basis, statements(history, sample, number, verdict)
+        return self._stated[1]
 
     def _figures(self, number: int) -> Figures:
         """The epoch's figures as its result shows them. Only those of a steady epoch are ever compared."""
@@ -322,9 +353,8 @@ class VerdictState:
             self._outdated.remove(each)
             sample = self.samples[each]
             if sample.is_current or not history.has_evidence(each):
-                self._weighed[each] = (
-                    _Weighed(_counts(sample.epoch_entries)) if sample.is_current else _Weighed()
-                )
+                now = _Weighed(_counts(sample.epoch_entries), history.spans[each].seconds)
+                self._weighed[each] = now if sample.is_current else _Weighed()
                 past = history.lessons_before(each), history.evidence(each).steps
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent

@@ -35,12 +35,12 @@ class Delivery(NamedTuple):
     @property
     def hidden_hits(self) -> float:
         """The share of all hits that the scattered loss could hide."""
-        return self.scattered / (self.scattered + (1 - self.scattered) * self.hit_rate)
+        return self.scattered / (self.scattered + (1 - self.scattered - self.blocked) * self.hit_rate)
 
 
 def suspect_share(own: Delivery, other: Delivery) -> float:
     """The suspect share of the scattered loss of `own`, in a comparison with `other`."""
-    excess = own.scattered - other.scattered
+    excess = own.scattered - other.scattered * (1 - own.blocked) / (1 - other.blocked)
     if excess <= 0:
         return 0.0
     most_hits = max(own.hit_rate, other.hit_rate)
@@ -59,5 +59,7 @@ def suspect_share(own: Delivery, other: Delivery) -> float:
     lost = (usual - left - UNSURE_DEVIATIONS * math.sqrt(chance * usual)) * in_no_pattern
     blind = min(max(lost, 0), excess)
     # What a failing lane still delivers may be its blanks, which would lower the rate seen.
-    suspect = excess - blind + own.hit_rate * left / max(float(other.lanes[~failing].sum()), 1e-9)
+    # The rest is a share of the frames that the other lanes were dealt.
+    suspect = (excess - blind) / (1 - blind / (1 - own.blocked))
+    suspect += own.hit_rate * left / max(float(other.lanes[~failing].sum()), 1e-9)
     return min(suspect, excess) / own.scattered

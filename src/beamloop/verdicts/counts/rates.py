@@ -66,8 +66,10 @@ def hit_rate(tallies: Table, counts: Counts, factors: Floats, errors: Errors) ->
     trials = independent / counts.dispersion
     centre = log_share(rate, trials)
     low, high = counting_limit(rate, trials, upper=False), counting_limit(rate, trials, upper=True)
-    below = Side(0.0, variance_out_to(centre - math.log(low)), -math.log1p(-scattered))
-    above = Side(0.0, variance_out_to(math.log(high) - centre), math.log1p(scattered * math.expm1(-centre)))
+    # Frames that are missing whatever was in them say nothing either way, so the share is of the others.
+    picked = scattered / (1 - blocked)
+    below = Side(0.0, variance_out_to(centre - math.log(low)), -math.log1p(-picked))
+    above = Side(0.0, variance_out_to(math.log(high) - centre), math.log1p(picked * math.expm1(-centre)))
     delivery = Delivery(math.exp(centre), scattered, blocked, independent / (1 - blocked - scattered), lanes)
     return Estimate(centre, below, above, errors, rate == 0), delivery
 

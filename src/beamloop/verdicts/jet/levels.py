@@ -24,10 +24,11 @@ from beamloop.verdicts.counts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.jet.beliefs import Beliefs, Prior
 from beamloop.verdicts.jet.move_model import Grid, Level, level_at_move
-from beamloop.verdicts.jet.steps import Counts, Linearised, fit_share, log_series
+from beamloop.verdicts.jet.steps import STEP_VARIANCE, Counts, Linearised, fit_share, log_series
 from beamloop.verdicts.jet.upset import NO_UPSET, SHAPE_OF, UpsetBound, Upsets
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, Series, WanderModel, mean_of
 from beamloop.verdicts.mixture import Errors, Floats
+from beamloop.verdicts.risk import STEP_FEAR
 
 # The level at a move rests on no more than this time, unless it takes longer to find this many hits.
 HORIZON_S, HORIZON_HITS = 30.0, 1000
@@ -343,7 +344,10 @@ class _AtMove:
         return factors[:: self.direction].copy(), least if self.may_grow else np.inf
 
     def errors(self, learned: Learned, weights: Floats) -> Errors:
-        return self._levels[learned.metric].errors(weights[:: self.direction], learned.scale)
+        # Steps that counting noise hides are learnt as drift. So all of the drift may be such steps.
+        walk = float(learned.beliefs.wander.dot(learned.model.walk)) * learned.scale**2
+        step_rate = STEP_FEAR * walk / STEP_VARIANCE * self.stretch.slice_s
+        return self._levels[learned.metric].errors(weights[:: self.direction], learned.scale, step_rate)
 
     def finished(self, estimate: Estimate, least: float) -> Estimate:
         """At the level that the model expects. `least` is the variance that more data could bring it down to."""

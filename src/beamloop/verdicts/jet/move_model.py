@@ -23,7 +23,7 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
-from beamloop.verdicts.jet.steps import SHORTEST_PART_S, Linearised
+from beamloop.verdicts.jet.steps import SHORTEST_PART_S, STEP_VARIANCE, Linearised
 from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, UpsetBound, first_kind_like
 from beamloop.verdicts.jet.wander import Series, WanderModel
 from beamloop.verdicts.mixture import Errors, Floats
@@ -42,11 +42,12 @@ _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
     0.5: (0.004, 0.02, 0.02),
 }
 # Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
-_BEYOND_A_GUESS = {0.75: (0.002, 1.0, 0.03)}
+_BEYOND_A_GUESS = {0.75: (0.002, 0.4, 0.03)}
 _BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.55, 0.005)}
 _BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
 _SWELLS = dict.fromkeys([0.12, 0.23, 0.35], (0.002, 0.1, 0.1))  # By the time of their peak, likewise.
 _SHAPELESS = 0.005, 0.2
+HIDING_VARIANCE = STEP_VARIANCE / 4**2  # Of counting. It hides half of the steps.
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
 SHORTEST_SWELL_S = 0.45  # A decay stands in for one that peaks sooner.
 SHAPELESS_VARIANCE = 0.4**2  # That an upset of no particular shape adds to each bin.
@@ -63,14 +64,20 @@ class Level(NamedTuple):
     events: "Events"
     upset_slices: int  # For so many slices the move has more likely upset the metric than not.
 
-    def errors(self, weights: Floats, scale: float) -> Errors:
-        """Of an average of the slices with these weights, apart from its counting error. `scale` is the metric's."""
+    def errors(self, weights: Floats, scale: float, step_rate: float) -> Errors:
+        """Of an average of the slices with these weights, apart from its counting error. `scale` is the metric's.
+
+        Where counts are few, the jet may step among those slices without showing it. `step_rate` says how often that is
+        feared for each slice.
+        """
         (values, noise), _, smooth = self.slices
-        average, counting = _average(*map(np.ascontiguousarray, (values, noise, smooth, weights)))
+        average, counting, distance = _average(*map(np.ascontiguousarray, (values, noise, smooth, weights)))
         centres, variances = average - self.centres, np.maximum(self.variances - counting, 0.0)
-        return Errors.of(
+        errors = Errors.of(
             self.expected.ravel(), self.feared.ravel(), scale * centres.ravel(), scale**2 * variances.ravel()
         )
+        unseen = step_rate * distance * counting**2 / (counting**2 + HIDING_VARIANCE**2)
+        return errors.fearing(unseen, STEP_VARIANCE) if unseen > NEGLIGIBLE else errors
 
 
 class Grid(NamedTuple):
@@ -141,7 +148,10 @@ def _fit_events(
     priors: Floats,
     step_at: Floats,
 ) -> tuple[Floats, Floats, Floats]:
-    """For each event and each kind of noise: the likelihood up to a factor, the level, and the variance of that."""
+    """For each event and each kind of noise: the likelihood, the level, and the variance of that.
+
+    The likelihoods lack a factor for each kind of noise.
+    """
     found = np.empty((4, len(shape_of), len(level)))
     likelihood, centres, variances, narrowings = found[0], found[1], found[2], found[3]
     for event, shape in enumerate(shape_of):
@@ -159,12 +169,10 @@ def _fit_events(
     for g in range(len(level)):
         likelihood[-1, g] = shapeless_log_likelihood[g]
         centres[-1, g], variances[-1, g] = shapeless_level[g], shapeless_variance[g]
-    peak = likelihood.max()
-    for event in range(len(shape_of)):
-        for g in range(len(level)):
-            likelihood[event, g] = np.exp(max(likelihood[event, g] - peak, -600)) * np.sqrt(
-                narrowings[event, g]
-            )
+    for g in range(len(level)):
+        peak = likelihood[:, g].max()
+        for event in range(len(shape_of)):
+            likelihood[event, g] = np.exp(likelihood[event, g] - peak) * np.sqrt(narrowings[event, g])
     return likelihood, centres, variances
 
 
@@ -182,7 +190,7 @@ def _weigh_events(
     expected, feared, total = np.empty_like(likelihood), np.empty_like(likelihood), 0.0
     for g in range(of_noise.shape[1]):
         prior, prior_feared, learnt, calmness = of_noise[:, g]
-        of_point = 1e-200
+        of_point = 0.0
         for event in range(len(usual)):
             weight = usual[event] * (calmness if is_slow[event] else 1.0) + habits[event]
             # No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts.
@@ -213,18 +221,20 @@ def _binned(values: Floats, noise: Floats, trials: Floats, edges: Table) -> tupl
 
 
 @kernel(nogil=False)
-def _average(values: Floats, noise: Floats, smooth: Floats, weights: Floats) -> tuple[float, float]:
-    """The log of a ratio of counts, in which a slice counts by its rate too, and its variance of counting."""
-    total = shares = excess = squares = 0.0
+def _average(values: Floats, noise: Floats, smooth: Floats, weights: Floats) -> tuple[float, float, float]:
+    """The log of a ratio of counts, its variance of counting, and the mean distance of its slices from the first."""
+    total = shares = excess = squares = distance = 0.0
     for index in range(len(values)):
         if np.isfinite(noise[index]):
-            share = weights[index] * np.exp(smooth[index])
-            total, shares = total + weights[index], shares + share
-            excess, squares = (
-                excess + share * (values[index] - smooth[index]),
-                squares + share**2 * noise[index],
+            share = weights[index] * np.exp(smooth[index])  # In such a ratio a slice counts by its rate too.
+            total, shares, distance = (
+                total + weights[index],
+                shares + share,
+                distance + index * weights[index],
             )
-    return np.log(shares / total) + excess / shares, squares / shares**2
+            excess += share * (values[index] - smooth[index])
+            squares += share**2 * noise[index]
+    return np.log(shares / total) + excess / shares, squares / shares**2, distance / total
 
 
 class Events(NamedTuple):
