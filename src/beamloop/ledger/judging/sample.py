@@ -109,7 +109,7 @@ class Sample:
         self.epoch_entries = epoch_entries
         self.kept = KeptSlices()
         self._size = 0
-        self._tags = len(epoch_entries.epoch.tagging.labels)
+        self._tags = len(epoch_entries.epoch.tagging.labels) * epoch_entries.epoch.tagging.is_judged
         # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
         self._by_row = [np.zeros(0, TALLY), *more_by_row, *(np.zeros(0, TALLY) for _ in range(self._tags))]
         self._tag_chunks: dict[int, bytes] = {}  # Of those, compressed, while they have not changed.
