@@ -21,7 +21,7 @@ NEW_DRIFT_S, LONGEST_STAY_S = 240.0, 60.0
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
 ROUGHER = 1.6
 # That the jet turns rough and slow. One that turns rough and stays fast soon shows that, and needs no fear.
-ROUGH_FEAR = 0.33
+ROUGH_FEAR = 0.28
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
 UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
