@@ -18,7 +18,6 @@ from functools import partial
 from typing import Any, Concatenate, Generic, ParamSpec, TypeAlias, TypeVar, cast
 
 from beamloop.net import compiled
-from beamloop.net.compiled.workers import Call, run_on_a_worker
 from beamloop.net.scheduling import timing_device
 
 T = TypeVar("T")
@@ -90,12 +89,12 @@ class _Run(Generic[T]):
                 self.ended.set_exception(failure)
 
     def _begin(self, step: Callable[[], Any]) -> None:
-        if isinstance(step, Call):
-            run_on_a_worker(step, self._after_call)
+        if compiled.loops and isinstance(step, compiled.loops.Call):
+            compiled.loops.run_on_a_worker(step, self._after_call)
         else:
             start(self._threads, step).add_done_callback(self._after_function)
 
-    def _after_call(self, call: Call) -> None:
+    def _after_call(self, call: Any) -> None:
         self._device_s += call.device_s
         self.resume(call.result)
 
