@@ -62,6 +62,22 @@ def test_a_partner_that_stops_is_left_quickly_even_when_copies_have_been_slow():
     assert tier.world.run(story()) < 0.3
 
 
+def test_a_partner_that_was_only_paused_gets_the_copies_again_within_a_second():
+    tier = Tier(3)
+
+    async def story():
+        await tier.start()
+        writer, partner = tier.storages["edge0"].writer, tier.storages["edge1"].log
+        await writer.save([records_for(0, 4)])
+        tier.world.pause("edge1")
+        assert await writer.save([records_for(4, 4)]) in tier.storages["edge2"].log.batches
+        tier.world.resume("edge1")
+        await asyncio.sleep(0.7)
+        assert await writer.save([records_for(8, 4)]) in partner.batches
+
+    tier.world.run(story())
+
+
 def test_a_node_that_stops_leaves_no_question_to_a_silent_partner_running():
     tier = Tier(2)
 

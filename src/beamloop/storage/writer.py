@@ -285,7 +285,8 @@ class Writer:
             delay, self._late_at = _Delay.NETWORK, now
         if delay == _Delay.STOPPED:
             partner.stopped_at = now
-        if delay in (_Delay.DISK, _Delay.STOPPED):
+        # One that was only silent is used again once it answers a poll. Every other has a node's copies already.
+        if pulse and delay in (_Delay.DISK, _Delay.STOPPED):
             self._peers.shun(partner.node.name)
         return delay
 
