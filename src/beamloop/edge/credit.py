@@ -75,6 +75,7 @@ class Credits:
         self.terms = Credit()  # What is alike for all connections.
         self._processor_times_s, self._timed_at = (0.0, 0.0), -math.inf
         self._processors_short_until = -math.inf
+        self.busy_share = 0.0  # Of the time, for which the event loop has lately run.
 
     def note_behind(self, account: Account, cores: tuple[int, ...], now: float) -> None:
         account.cores, account.behind_until = cores, now + BEHIND_LASTS_S
@@ -87,6 +88,7 @@ class Credits:
         )
         if waited_s - waited_before_s > least_s:
             self._processors_short_until = now + PROCESSORS_SHORT_S
+        self.busy_share += 0.2 * ((ran_s - ran_before_s) / max(now - self._timed_at, 1e-6) - self.busy_share)
         self._processor_times_s, self._timed_at = (ran_s, waited_s), now
 
     def note_answer(

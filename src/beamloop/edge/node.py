@@ -68,6 +68,9 @@ from beamloop.storage.service import Storage
 log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
+# A save costs the event loop the same however small it is. So a loop that is busy for this share of the time waits for
+# another period, unless these bytes have come.
+BUSY_SHARE, WORTH_A_SAVE_BYTES = 0.25, 4 << 20
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
@@ -229,6 +232,9 @@ class Edge:
                     )
                 del waiting, batch
                 await asyncio.sleep(BATCH_PERIOD_S)
+                waiting_bytes = sum(len(block.records.bulk) for _, block in self._waiting)
+                if self._credits.busy_share > BUSY_SHARE and waiting_bytes < WORTH_A_SAVE_BYTES:
+                    await asyncio.sleep(BATCH_PERIOD_S)
 
     async def return_late_forever(self) -> NoReturn:
         """Only this node has the rows of a raw block, so no lane could send them ahead."""
