@@ -60,6 +60,16 @@ def test_a_path_without_a_queue_is_not_paced_and_one_that_has_widened_is_freed()
     assert min(limits[:60]) == limits[-1] == math.inf and limits[69] < 10**6 / STEP_S
 
 
+def test_copies_are_behind_only_while_they_send_without_a_break():
+    pace, behind = pacing.Pace(*COPIES), []
+    for step in range(120):
+        pace.note(Delivery(step * 10**6, 0.03, 1448, True, False), step * STEP_S)
+        behind.append(pace.is_behind(step * STEP_S))
+        if step > 50 and step % 6 == 0:
+            pace.rest()
+    assert all(behind[10:50]) and not any(behind[90:])
+
+
 def test_the_kernel_s_counts_are_read_from_the_right_places():
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,

@@ -1,6 +1,8 @@
 """A real folder, against what Linux does and does not promise."""
 
+import ctypes
 import errno
+import mmap
 import os
 import resource
 from pathlib import Path
@@ -9,7 +11,7 @@ from random import Random
 import pytest
 
 from beamloop.net import compiled
-from beamloop.net.disk import FolderDisk
+from beamloop.net.disk import DIRECT_FROM_BYTES, FolderDisk
 from beamloop.net.steps import in_steps
 
 
@@ -56,6 +58,14 @@ def commit(disk, name, *parts):
     in_steps(disk.commit)(name, list(map(memoryview, parts)))
 
 
+def is_cached(path, offset):
+    found = ctypes.c_ubyte()
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapped:
+        page = ctypes.addressof(ctypes.c_char.from_buffer(mapped, offset - offset % mmap.PAGESIZE))
+        assert not ctypes.CDLL(None).mincore(ctypes.c_void_p(page), 1, ctypes.byref(found))
+    return bool(found.value & 1)
+
+
 @pytest.mark.parametrize("refused", [False, True])
 def test_large_commits_of_any_size_bypass_the_cache_unless_that_is_refused(tmp_path, refused):
     disk, random, whole = FolderDisk(tmp_path), Random(0), b""
@@ -66,6 +76,8 @@ def test_large_commits_of_any_size_bypass_the_cache_unless_that_is_refused(tmp_p
     for sizes in [1 << 20], [5], [72, 0, 700_000, 1], [4000], [9_000_000, 333], [600_000], [3] * 3000:
         commit(disk, "inner/log", *(parts := [random.randbytes(size) for size in sizes]))
         whole += b"".join(parts)
+        if offered and not refused and sum(sizes) >= DIRECT_FROM_BYTES:
+            assert not is_cached(tmp_path / "inner/log", len(whole) - 300_000)
         assert disk.read("inner/log") == whole
     assert disk._direct == (offered and not refused)
 

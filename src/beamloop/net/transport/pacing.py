@@ -18,6 +18,7 @@ COPIES_QUEUE_S, PULLS_QUEUE_S = 0.02, 0.005
 # Pixels keep this share of the most that they got from the full path. So no delay that others cause stops them.
 COPIES_LEAST_SHARE, PULLS_LEAST_SHARE = 0.5, 0.05
 BEST_FADES_IN_S = 1.0
+BEHIND_LASTS_S = 0.5
 SAMPLE_EVERY_S = 0.02
 SAMPLES_FILTERED = (
     4  # The least of so many round trips counts, since late acknowledgements only ever add time.
@@ -38,10 +39,11 @@ class Pace:
         self._aim_s, self._least_share = aim_s, least_share
         self._samples: deque[tuple[float, Delivery]] = deque(maxlen=2 * SAMPLES_FILTERED)
         self._rate, self._best_per_s = math.inf, 0.0
-        self._queued_at = -math.inf
+        self._queued_at = self._behind_at = -math.inf
 
-    def is_limited(self, now: float) -> bool:
-        return now < self._queued_at + FREE_AFTER_S
+    def is_behind(self, now: float) -> bool:
+        """Whether it is paced, and has just had more to send than passed, for a while without a break."""
+        return now < self._behind_at + BEHIND_LASTS_S
 
     def rest(self) -> None:
         """The connection has nothing more to send."""
@@ -49,7 +51,7 @@ class Pace:
 
     def note(self, delivery: Delivery, now: float, *, gives_way: bool = True) -> None:
         self._samples.append((now, delivery))
-        if not self.is_limited(now):
+        if now > self._queued_at + FREE_AFTER_S:
             self.bytes_per_s, self._rate, self._best_per_s = math.inf, math.inf, 0.0
         if len(self._samples) < SAMPLES_FILTERED:
             return
@@ -68,6 +70,8 @@ class Pace:
             return
         if queue_s > aim_s / 4:
             self._queued_at = now
+        if len(self._samples) == self._samples.maxlen:
+            self._behind_at = now
         correction = max(GAIN * (1 - queue_s / aim_s), -0.5)
         growth = 7.0 if now > self._queued_at + HASTEN_AFTER_S else correction / RATE_FOLLOWS_IN_S
         least_per_s = self._least_share * self._best_per_s
@@ -81,7 +85,7 @@ class Pacer:
     def __init__(self, sock: socket.socket, copies: "list[Pace]", *, of_pulls: bool) -> None:
         """`copies` are the paces of all the second copies that this process sends.
 
-        Pulls are paced only while one of those is. A queue on the link is the archive's own business.
+        Pulls are paced only while one of those is behind. A queue on the link is the archive's own business.
         """
         self._socket, self._copies, self._of_pulls = sock, copies, of_pulls
         self._loop = asyncio.get_running_loop()
@@ -105,7 +109,7 @@ class Pacer:
         self._timer, now, before_per_s = None, time.monotonic(), self._pace.bytes_per_s
         if not (delivery := delivery_of(self._socket)):
             return
-        gives_way = not self._of_pulls or any(pace.is_limited(now) for pace in self._copies)
+        gives_way = not self._of_pulls or any(pace.is_behind(now) for pace in self._copies)
         self._pace.note(delivery, now, gives_way=gives_way)
         if self._pace.bytes_per_s != before_per_s:
             set_pace(self._socket, self._pace.bytes_per_s)
