@@ -7,7 +7,7 @@ import msgspec
 if TYPE_CHECKING:
     from beamloop.model.records import Table
 
-MAX_TAGS, MAX_NAME_CHARS = 8, 24
+MAX_TAGS, MAX_NAME_CHARS = 64, 24
 # With more, tags are counted, merged and exported, but get no intervals or verdicts. Those would cost the ledger 12 kB
 # a second for each tag, and delay every result: see journal/shot-values.md.
 MOST_JUDGED_TAGS = 8
