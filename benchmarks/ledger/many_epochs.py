@@ -143,7 +143,7 @@ class Bench:
     async def make_up_the_shift(self):
         self._start("store", "agent", "edge")
         following = asyncio.create_task(self._map.follow(self._host, self._store))
-        await until(lambda: self._map.current and self._map.current.kind == "steady")
+        await until(lambda: self._map.current and self._map.current.kind == "steady", 900)
         await self._move(FIRST_COMMAND)
         await until(lambda: self._map.current.kind == "steady" and self._map.current.setting["jet_um"])
         await asyncio.sleep(3)  # Until the edge nodes have heard of the stored format.
