@@ -17,7 +17,7 @@ Judging and publishing one short epoch takes 14 to 40 ms. One fold took in all o
 
 Two epochs were woken for backfill every half second, which capped a backlog at four epochs a second. Now up to ten are, while they are short. At most 100 are awake.
 
-Measured with `benchmarks/ledger/many_epochs.py --backlog 2400`, on four cores that another cluster shared, one run: the outcomes of 2,400 epochs were saved within seconds.
+Measured with an earlier form of `benchmarks/ledger/many_epochs.py`, on four cores that another cluster shared, one run: the outcomes of 2,400 epochs were saved within seconds.
 All were final after 117 s. Results were fresh 99.1% of that time, and at most 1.16 s old. There is no such run without the change. It has no broker, so it does not show what waking more epochs gains.
 
 ## The lease
@@ -36,9 +36,4 @@ The price: if two ledgers have both been late, and one recovers while the other 
 After a restart of the control store, a slow ledger yielded once for each result that it renewed. It now renews 40 at once. With turns of 0.15 s, the gap in results was
 3.4 s, where 6.6 s had been measured before. That still misses 2.6 s ([N1163](bugs/N1163-both-ledgers-stood-by-after-a-restart.md)).
 
-## One rule against going backwards: what is done
-
-`merged` in `ledger/publishing/published_high_water.py` is now the one function that joins two values of a key. It serves the store, the other ledgers, the old results in the log and the API.
-The three kinds of record (`results-1`, `final-1` and `results-2`) are still written apart, and the results that are held during a rereading keep their own code.
-`results-2` is the model for one log: every ledger folds it, so nothing has to be recalled. What stands in the way is that a final result is saved before it is shown,
-so folding it into the high-water mark would show it too early.
+The rule against going backwards has [an entry of its own](one-log-of-results.md).

@@ -52,7 +52,21 @@ All on a busy machine, in single runs that were not alternated.
 The second run was made before calls shared a trip. With that, the child took about 12,000 frames a second between its figures, and a new reference stopped it for 3 s.
 That rig flatters the merge's further threads, and has no real pipes. `centre.merge_intake` has both. On a machine at one and a half times its cores, it merged only 1,883 frames a second,
 and a longer run did not end within 100 s. On four less crowded cores, with 120,000 frames offered at 6,000 a second, it merged 3,457 a second and was up to 17.6 s behind.
-A likely cause, not confirmed, is that so short a run has a new reference every few seconds, and each stops the intake. Making it in a thread is the next step. **So 6,000 a second on real processes has not been shown.**
+
+### A new reference no longer stops the intake
+
+A reference takes 3.7 processor seconds, and a frame only 0.11 ms in all: 0.03 to take in, 0.03 to read back, and 0.045 to merge. A run that begins empty doubles often, so it was mostly making references.
+A thread now makes them, while the merge against the old one goes on. The call still waits if under 500 frames have come since the last one, so that a small data set gets its settled figures at once.
+
+`centre.merge_intake --rate-hz 6000 --frames 240000`, on eight cores of a quiet AMD EPYC, in turns:
+
+| | Before | After |
+|---|---|---|
+| Frames a second | 5,753; 5,989; 5,971 | 5,979; 5,990; 5,956 |
+| The oldest frame that is not in the figures: median, s | 4.0; 0.9; 0.8 | 0.6; 0.6; 0.7 |
+| The same at its worst, s | 6.7; 5.5; 5.3 | 3.1; 3.4; 5.1 |
+
+So the old code kept up too, once it had quiet cores, and the figure of 3,457 was mostly the busy machine's. What is left of the worst delay is the very first reference, before which there are no figures at all.
 
 | `centre.merge_plans` | 2,000 epochs | 216,000 |
 |---|---|---|
@@ -76,5 +90,5 @@ Stamps, and in `Merge` the set of frames, `to_bytes` and `from_bytes`. The last 
 ## What remains
 
 - One broker still takes all intensities of a data set: 84 MB/s at 6,000 small crystals a second, and seven times that for large ones. A broker that dies integrates all again.
-- Each doubling of a data set chooses a seed among all its frames, and stops the intake for a new reference.
+- Each doubling of a data set chooses a seed among all its frames, which stops the intake meanwhile.
 - Plans and questions still make a few passes of numpy over a data set's rows.

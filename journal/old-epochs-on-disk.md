@@ -13,7 +13,7 @@ all of them back before the first new one. A restart took 74 s at 4,900 epochs, 
 |---|---|
 | `net/epoch_store.py` | One SQLite file with containers that replace dicts and lists by epoch. Values lie on disk behind a small cache. Sets and narrow columns stay in memory. One transaction saves all |
 | `ledger/counting/all_epochs.py` | The entries of old epochs are loaded when asked for. Any change makes an epoch recent again, so late frames and reindexing needed no code of their own |
-| `ledger/publishing/old_results.py` | Results beyond the newest 500 epochs go to the two-copy log, byte for byte. Every ledger folds those records like frames. The control store drops a key only in a commit whose progress names its record |
+| `ledger/publishing/result_log.py` | Results beyond the newest 500 epochs go to the two-copy log, byte for byte. Every ledger folds those records like frames. The control store drops a key only in a commit whose progress names its record |
 | `api/old_epochs.py` | The API asks the active ledger for old results, and keeps 6 MB of them |
 
 One invariant carries the rest: **an epoch is put away only once its result has left the control store, and says all that the ledger has counted.**

@@ -16,4 +16,7 @@ slow for a cause of its own.
 
 **Fix.** A ledger that has been late stays patient while its successor is late too, as leader and as standby: see [the entry](../backlog-and-handovers.md).
 
+**Again at full size.** In a surge on 16 machines the frames came a second late to both ledgers, and the lease changed hands three times in 30 s. The standby had only to be
+0.15 s fresher, which it always is. It must now be twice as fresh (`ledger/handover::a_late_leader_stays_if_the_frames_come_late_to_the_standby_too`).
+
 **Test.** `tests/ledger/test_handover.py`, `test_the_lease_stays_at_rest_while_leading_slows_every_ledger`, was an expected failure with five swaps in 50 s.

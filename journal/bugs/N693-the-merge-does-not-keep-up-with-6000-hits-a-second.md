@@ -1,6 +1,6 @@
 # N693: The merge does not keep up with 6000 hits a second
 
-**State.** Fixed in the benchmark, and not shown on real processes.
+**State.** Fixed. The real merge process keeps up; its workers and archive were tried at that rate only in virtual time.
 
 **Found by.** A model that measured the centre.
 

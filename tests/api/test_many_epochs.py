@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 import beamloop
 from beamloop.api import epoch_lists
 from beamloop.api.result_index import ResultIndex
+from beamloop.api.schema import as_json_list
 from beamloop.ledger.publishing.published import result_key
 from beamloop.model.trials import command_id, passing_epochs
 from tests.api.shift import ShiftBeamline
@@ -22,6 +23,14 @@ from tests.api.support import make_result
 def late(tmp_path_factory):
     with ShiftBeamline(tmp_path_factory.mktemp("shift"), [1] * 800) as beamline:
         yield beamline.ready()
+
+
+def test_a_poll_that_finds_no_news_gets_an_empty_list():
+    async def no_pieces():
+        for piece in ():
+            yield piece
+
+    assert asyncio.run(as_json_list(no_pieces())).body == b"[]"
 
 
 def test_the_stays_of_a_trial_are_known_without_reading_the_other_epochs():

@@ -19,7 +19,7 @@ def as_json(value: object, status: int = 200) -> Response:
 
 async def as_json_list(pieces: AsyncIterator[Sequence[object]]) -> Response:
     """One list of the pieces' items. A long one is made and sent in pieces, so that other viewers do not wait."""
-    first, second = await anext(pieces, ()), await anext(pieces, None)
+    first, second = await anext(pieces, None) or (), await anext(pieces, None)
     if second is None:
         return as_json(first)
 
