@@ -111,6 +111,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Ledger failover without a step backwards](ledger-failover.md)
 - [A ledger that keeps every frame, in bounded memory](ledger-memory.md)
 - [A move every 2 s](many-epochs.md)
+- [One log of results](one-log-of-results.md)
+- [Viewers get the ledger's spare time](spare-time.md)
 - [A backlog must not make current results stale, nor load move the lease](backlog-and-handovers.md)
 - [Old epochs on disk](old-epochs-on-disk.md)
 

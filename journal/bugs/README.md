@@ -104,7 +104,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N690](N690-a-failing-merge-stayed-working.md) | 2 | fixed |
 | [N691](N691-a-vertical-polarisation-could-not-be-given.md) | 1 | fixed |
 | [N692](N692-a-large-mtz-file-was-refused.md) | 2 | fixed |
-| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | open |
+| [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | fixed |
 | [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | fixed |
 | [N695](N695-differences-from-dials-on-real-frames.md) | 2 | fixed |
 | [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | open |
@@ -323,7 +323,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1156](N1156-a-stray-gave-an-ended-series-a-tail.md) | 2 | fixed |
 | [N1157](N1157-single-shots-misdated-the-next-series.md) | 2 | fixed |
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | 3 | open |
-| [N1163](N1163-both-ledgers-stood-by-after-a-restart.md) | 2 | open |
+| [N1163](N1163-both-ledgers-stood-by-after-a-restart.md) | 2 | fixed |
 | [N1164](N1164-use-failed-before-the-first-result.md) | 3 | fixed |
 | [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | beyond fixing |
 | [N1220](N1220-an-orderly-stop-left-frames-in-no-epoch.md) | 2 | fixed |
@@ -459,7 +459,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2220](N2220-advice-misses-a-jump-where-few-hits-index.md) | 1 | fixed |
 | [N2221](N2221-trouble-that-goes-on-is-said-to-have-passed.md) | 2 | fixed |
 | N2222 | 3 | fixed |
-| N2223 | 3 | open |
+| N2223 | 3 | fixed |
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
 | [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed |
@@ -477,3 +477,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
 | [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |
 | [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
+| [N2580](N2580-an-agent-read-all-saved-results-at-each-start.md) | 2 | fixed |
+| [N2581](N2581-a-fold-that-failed-during-a-question-was-passed-over.md) | 2 | fixed |
+| [N2582](N2582-each-connection-kept-its-call-numbers.md) | 3 | fixed |
+| [N2583](N2583-a-poll-without-news-got-an-error.md) | 3 | fixed |
+| [N2601](N2601-stranded-rows-were-saved-one-by-one.md) | 2 | fixed |
