@@ -120,7 +120,8 @@ class Caller:
         self._connection: Connection | None = None
         self._dialling = asyncio.Lock()
         self._reader: asyncio.Task[None] | None = None
-        self._numbers = itertools.cycle(range(1, 1 << 16))
+        # Not `itertools.cycle`, which would keep every number: 2.6 MB.
+        self._numbers = (count % 0xFFFF + 1 for count in itertools.count())
         self._waiting: dict[int, asyncio.Future[Packet | Unreachable]] = {}
         self._limits: dict[int, tuple[asyncio.Timeout, float]] = {}  # Of bulk calls, oldest first.
         self._heard_at = 0.0
