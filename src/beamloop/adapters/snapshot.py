@@ -52,6 +52,7 @@ class Snapshot(NamedTuple):
     logged: LoggedResults | None = None  # Later snapshots go on with it.
     # Of a stopped cluster: the keys and values that the control log has, and no store node.
     witnessed: tuple[tuple[str, bytes], ...] = ()
+    is_running: bool = False  # Only `open_cluster` tells.
 
     @property
     def holders(self) -> list[Node]:
@@ -68,7 +69,7 @@ async def open_cluster(
     cluster = (await present_members(cluster)).applied_to(cluster)
     running, refusals = await survey(cluster, keepers_of(cluster))
     if any(node.role != "archive" for node in running):
-        yield await _snapshot(host_in(cluster, name), cluster)
+        yield (await _snapshot(host_in(cluster, name), cluster))._replace(is_running=True)
         return
     stopped = [node for node in keepers_of(cluster) if node not in running]
     as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
@@ -105,10 +106,14 @@ async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snap
 
 async def newest(snapshot: Snapshot) -> Snapshot:
     """A snapshot of this moment. That of a stopped cluster cannot have changed."""
-    if not snapshot.due:
-        return snapshot
-    with closing(open_store(snapshot.host, snapshot.cluster)) as store:
-        return await _read(snapshot.host, snapshot.cluster, store, snapshot.logged)
+    return await read_again(snapshot) if snapshot.due else snapshot
+
+
+async def read_again(snapshot: Snapshot) -> Snapshot:
+    """For a running cluster. It has the nodes that this process knows by now."""
+    cluster = snapshot.host.membership.members.known.applied_to(snapshot.cluster)
+    with closing(open_store(snapshot.host, cluster)) as store:
+        return await _read(snapshot.host, cluster, store, snapshot.logged)
 
 
 async def forgotten_archives(snapshot: Snapshot) -> list[str]:
