@@ -312,6 +312,17 @@ def test_the_empty_part_of_a_chip_is_no_fault(has_jet, codes):
     assert [it.code for it in situation_of(windows=windows, has_jet=has_jet).conditions] == codes
 
 
+def test_a_dead_jet_shows_also_while_results_are_late():
+    late, whole, none = make_result(), Coverage(100, 100, 1.0), Coverage(0, 100, 0.0)
+    windows = [Window(0, 0, 100, whole, whole, 0, 0, 0, lost_frames=100, no_jet=100)] * 5
+    windows += [Window(0, 0, 100, none, none, 0, 0, 0)] * 2
+    late = replace(late, edge=replace(late.edge, stale=True))
+    assert [it.code for it in situation_of((), late, windows=windows).conditions] == [
+        "jet_off",
+        "results_late",
+    ]
+
+
 def test_the_catalogue_is_in_order_of_severity_and_names_only_its_own_conditions():
     ranks = [["critical", "warning", "info"].index(kind.severity) for kind in KINDS.values()]
     assert ranks == sorted(ranks)

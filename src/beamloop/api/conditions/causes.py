@@ -94,8 +94,9 @@ def _of_frames(look: Look) -> Iterator[Cause]:
     if len(absent) > 1 and min(absent) >= LEAST_DROPPED and (look.is_fresh or look.saved_share < 0.9):
         code = "frames_dropped" if look.is_saving else "not_saving"
         yield code, f"{sum(absent) / len(absent):.0%} of the last seconds' frames have not arrived."
-    if look.result and look.is_fresh and look.result.kind == "steady":
-        causes = _of_beam_and_jet(look.windows, look.result)
+    if look.result and look.result.kind == "steady" and look.is_saving:
+        # While results are late, the newest windows are still empty.
+        causes = _of_beam_and_jet([it for it in look.windows if it.edge.included], look.result)
         yield from (cause for cause in causes if look.has_jet or cause[0] == "no_beam")
 
 
