@@ -68,17 +68,18 @@ class Rig:
         try:
             self._running.result()
         finally:
-            self._call(self._loop.shutdown_default_executor())
+            self.call(self._loop.shutdown_default_executor())
             self._loop.call_soon_threadsafe(self._loop.stop)
             self._thread.join()
             self._loop.close()
 
     def send(self, frames, values, block=64, tags=None):
         """`frames` are rows of the truth, and `values` columns beside them. Returns once all are acknowledged."""
-        self._call(self._send(frames, values, block, tags))
+        self.call(self._send(frames, values, block, tags))
         assert not self.lost
 
-    def command(self, *arguments):
+    @staticmethod
+    def command(*arguments):
         return [sys.executable, "-m", "beamloop", *map(str, arguments)]
 
     def run(self, *arguments):
@@ -90,7 +91,7 @@ class Rig:
         return done.stdout
 
     def kill(self, name):
-        self._call(self.supervisor.stop(name, kill=True))
+        self.call(self.supervisor.stop(name, kill=True))
 
     def start(self, name):
         self._loop.call_soon_threadsafe(self.supervisor.start, name)
@@ -106,7 +107,7 @@ class Rig:
 
         return wait_until(result, 120)
 
-    def _call(self, coroutine):
+    def call(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     async def _run(self, started):
@@ -124,7 +125,7 @@ class Rig:
             while self.series.run is None:
                 await asyncio.sleep(0.05)
             lane = Lane(host, self.cluster.nodes("edge"), 0, 60.0, on_lost=lambda *it: self.lost.append(it))
-            self._lane = await stack.enter_async_context(lane)
+            self.lane = await stack.enter_async_context(lane)
             await lane.ready()
             started.set()
             await self._ended.wait()
@@ -136,6 +137,6 @@ class Rig:
             self.series = replace(self.series, captured=max(self.series.captured, int(some["frame"][-1]) + 1))
             its = {name: np.asanyarray(column)[own] for name, column in values.items()}
             its_tags = None if tags is None else tags[own]
-            self._lane.offer(self.series.run, frame_info(some), Loan(pixels), values=its, tags=its_tags)
-            await self._lane.flush(16)
-        await self._lane.flush()
+            self.lane.offer(self.series.run, frame_info(some), Loan(pixels), values=its, tags=its_tags)
+            await self.lane.flush(16)
+        await self.lane.flush()

@@ -30,18 +30,19 @@ class Part(NamedTuple):
 
 
 def ended_epochs(epoch_map: EpochMap, results: dict[int, Result]) -> list[Epoch]:
-    """Each with the `end_frame` up to which frames belong to it for good, and at its result's indexing version."""
-    epochs = []
-    for epoch in epoch_map.epochs:
-        end_frame = epoch_map.final_end(epoch)
-        later = epoch_map.epochs[epoch.number + 1 : epoch.number + 2]
-        if later and later[0].run != epoch.run and (result := results.get(epoch.number)):
+    return [ended_epoch(it, epoch_map, results) for it in epoch_map.epochs]
+
+
+def ended_epoch(epoch: Epoch, epoch_map: EpochMap, results: dict[int, Result]) -> Epoch:
+    """With the `end_frame` up to which frames belong to it for good, and at its result's indexing version."""
+    end_frame = epoch_map.final_end(epoch)
+    later = epoch_map.epochs[epoch.number + 1 : epoch.number + 2]
+    if result := results.get(epoch.number):
+        if later and later[0].run != epoch.run:
             # A run's last frames may lie beyond the last reading of its counter.
             end_frame = max(end_frame, result.end_frame or 0)
-        if result := results.get(epoch.number):
-            epoch = epoch.at_version(result.indexing.version)
-        epochs.append(replace(epoch, end_frame=end_frame))
-    return epochs
+        epoch = epoch.at_version(result.indexing.version)
+    return replace(epoch, end_frame=end_frame)
 
 
 def parts_of(epoch: Epoch, part_frames: int) -> list[Part]:

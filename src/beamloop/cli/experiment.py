@@ -36,6 +36,8 @@ def new(name: str, cluster_file: ClusterFile = _USUAL) -> None:
         print(
             "view.token and steer.token are new. Give them to the new team, and to your own scripts and monitoring."
         )
+    if cluster.metadata:
+        print("[metadata] is still that of the last experiment. Edit it, since exports name it.")
     up = f"beamloop up {shlex.quote(str(cluster_file))}"
     print(f"Then run `{up}`, and start any gateway, sender and worker of your own again.")
 

@@ -1,6 +1,9 @@
 """`beamloop export`."""
 
 import os
+import shlex
+import shutil
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -32,6 +35,16 @@ def export(
     near_misses: Annotated[
         bool, typer.Option("--near-misses", help="Also write the frames that thresholds or masks rejected.")
     ] = False,
+    follow: Annotated[
+        bool,
+        typer.Option("--follow", help="Keep running, and close a part with the new hits again and again."),
+    ] = False,
+    every: Annotated[
+        float, typer.Option(min=1, max=86_400, help="With --follow: seconds between parts.")
+    ] = 15,
+    on_part: Annotated[
+        str, typer.Option(metavar="COMMAND", help="With --follow: run this for each part. {} is its folder.")
+    ] = "",
 ) -> None:
     """Write each data set's files for CrystFEL or DIALS, a table of the epochs, and a shift report.
 
@@ -39,14 +52,13 @@ def export(
     """
     # Before numpy is loaded. Its idle threads would spin for half a second on every core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from rich.console import Console
-
     from beamloop.adapters.export.nxmx import parse_sensor
     from beamloop.adapters.export.part_export import WITHOUT_PIXELS
     from beamloop.adapters.export.render import DISPUTED, TRANSITIONS, UNPLACED
     from beamloop.adapters.export.run import NEAR_MISSES, export_near_misses
     from beamloop.adapters.export.run import export as export_all
     from beamloop.adapters.parts import NO_EPOCH
+    from beamloop.cli._progress import showing_progress
     from beamloop.deploy.process import keep_freed_memory, run_to_end
     from beamloop.errors import InputError
 
@@ -60,7 +72,14 @@ def export(
     if its_sensor and not nxmx:
         raise InputError("Only NXmx masters name the sensor. Add --format nxmx.")
     keep_freed_memory()
-    with Console(stderr=True).status("") as status:
+    if follow or on_part:
+        if not follow or epoch or run is not None or not pixels or without or nxmx or near_misses:
+            raise InputError(
+                "--follow writes every hit as CXI, and takes only --out, --every, --on-part and --experiment."
+            )
+        _follow(cluster_file, out, experiment, every, on_part)
+        return
+    with showing_progress("") as progress:
         (
             hits,
             transitions,
@@ -82,7 +101,7 @@ def export(
                 epoch or (),
                 run,
                 pixels,
-                status.update,
+                progress,
                 experiment,
                 without or (),
                 nxmx,
@@ -93,7 +112,7 @@ def export(
             n_near_misses = run_to_end(
                 "export",
                 lambda: export_near_misses(
-                    cluster_file, out, epoch or (), run, status.update, experiment, without or ()
+                    cluster_file, out, epoch or (), run, progress, experiment, without or ()
                 ),
             )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
@@ -147,3 +166,19 @@ def export(
             f"Left out {len(left_out)} epochs, such as epoch {left_out[0]}, that no one geometry fits. "
             "Export with pixels to get their hits."
         )
+
+
+def _follow(cluster_file: Path, out: Path, experiment: str | None, every_s: float, on_part: str) -> None:
+    from beamloop.adapters.export.follow import Following, follow
+    from beamloop.deploy.process import run_to_end
+    from beamloop.errors import InputError
+
+    try:
+        command = shlex.split(on_part)
+    except ValueError as error:
+        raise InputError(f"Cannot read --on-part: {error}.") from None
+    if command and not shutil.which(command[0]):
+        raise InputError(f"--on-part names {command[0]}, which is no program here.")
+    how, say = Following(every_s, command), partial(print, flush=True)
+    count = run_to_end("export", lambda: follow(cluster_file, out, experiment, how, say))
+    print(f"The cluster is not running, and all its hits are in the {count} parts in {out}")

@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from pathlib import Path, PurePosixPath
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
@@ -69,6 +69,8 @@ class Cluster(Section, frozen=True):
     verdicts: VerdictConfig = VerdictConfig()
     tags: TagsConfig = TagsConfig()
     values: dict[str, ValueType] = {}  # What each shot has of its own, such as a pulse id or a position.
+    # For an export's manifest, such as the proposal. NXmx masters take `instrument`, `source` and `proposal`.
+    metadata: dict[str, Any] = {}
     metrics: dict[MetricName, MetricConfig] = {}
     # A folder of secrets, with which peers are authenticated and the link is encrypted. It must be made first, by
     # `beamloop init`, so there is no default. Any address but loopback needs it. See journal/api-safety.md.

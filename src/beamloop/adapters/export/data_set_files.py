@@ -71,6 +71,7 @@ def write_data_sets(
     sensor: Sensor | None,
     exclusions: Sequence[Exclusion] = (),
     polarisation: float = 1.0,
+    metadata: Mapping[str, object] = {},
 ) -> list[Path]:
     """Write them, and return their folders. With a `sensor`, the files with flagged pixels get masters."""
     with locked(folder / receipts.FOLDER / _LOCK, wait=True):
@@ -81,7 +82,12 @@ def write_data_sets(
                 if number < len(epochs) and cxi.exists() and _geometry_of(cxi).exists():
                     streams[number].append(path)
                     if sensor and has_flags(cxi):
-                        put(master, _master(master, cxi, range(len(frames_in(cxi))), epochs[number], sensor))
+                        put(
+                            master,
+                            _master(
+                                master, cxi, range(len(frames_in(cxi))), epochs[number], sensor, metadata
+                            ),
+                        )
         written = [
             _write_one(
                 folder,
@@ -92,6 +98,7 @@ def write_data_sets(
                 sensor,
                 exclusions,
                 polarisation,
+                metadata,
             )
             for members in divided_into_data_sets(epochs, instrument)
             if any(streams[epoch.number] for epoch in members)
@@ -224,6 +231,7 @@ def _write_one(
     sensor: Sensor | None,
     exclusions: Sequence[Exclusion],
     polarisation: float,
+    metadata: Mapping[str, object],
 ) -> Path:
     """Write one data set, and return its folder. The cell file of `newest` gives its space group."""
     folder = _folder_of(export, epochs[0])
@@ -284,7 +292,9 @@ def _write_one(
         }
         if sum(len(its) for _, its, _ in masters.values()) == len(lines["hits.lst"]):
             texts["dials.sh"] = dials_script(cell, polarisation)
-    files = {name: _master(folder / name, *master, sensor) for name, master in masters.items() if sensor}
+    files = {
+        name: _master(folder / name, *master, sensor, metadata) for name, master in masters.items() if sensor
+    }
     files |= {name: text.encode() for name, text in texts.items()}
     _make_way(folder, files)
     for name, content in files.items():
@@ -293,14 +303,16 @@ def _write_one(
     return folder
 
 
-def _master(path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor) -> bytes:
+def _master(
+    path: Path, cxi: Path, events: Sequence[int], epoch: Epoch, sensor: Sensor, metadata: Mapping[str, object]
+) -> bytes:
     """The content of a master of a file that was exported with flags."""
     geometry = parse_geometry(_geometry_of(cxi).read_text())
     ends = frames_in(cxi)[[events[0], events[-1]]].tolist()
     times = [unix_time_of(epoch.frame_times, it, epoch.rate_hz or math.inf) for it in ends]
     known = [it for it in times if it and abs(it) < _LATEST_UNIX_S]
     sample = str(epoch.setting.get("sample", "unknown"))
-    return master_at(path, cxi, np.array(events), geometry, sample, sensor, known)
+    return master_at(path, cxi, np.array(events), geometry, sample, sensor, known, metadata)
 
 
 def _geometry_of(cxi: Path) -> Path:

@@ -10,6 +10,7 @@ from itertools import count
 from pathlib import Path
 
 from beamloop.config.file import rename_durably
+from beamloop.errors import BeamloopError, InputError
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +27,19 @@ def whole_file(path: Path) -> Iterator[Path]:
         rename_durably(unfinished, path)
     finally:
         unfinished.unlink(missing_ok=True)
+
+
+@contextmanager
+def writing_into(folder: Path) -> Iterator[None]:
+    """Turns a failure of the disk into an error that names the folder."""
+    try:
+        yield
+    except OSError as error:
+        if isinstance(error, BeamloopError):
+            raise
+        raise InputError(
+            f"Cannot write into {folder}: {error.strerror or error}. Check the disk, and that of TMPDIR."
+        ) from None
 
 
 def put(path: Path, content: bytes) -> None:

@@ -5,7 +5,7 @@ NeXus's axes are CrystFEL's: z along the beam, and y up.
 
 import io
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -46,6 +46,7 @@ def master_at(
     sample: str,
     sensor: Sensor,
     unix_times: Sequence[float] = (),
+    metadata: Mapping[str, object] = {},
 ) -> bytes:
     """The content for `path` of a master of these `events` of `cxi`, which are in rising order. There is at least one.
 
@@ -57,8 +58,11 @@ def master_at(
         for name, unix_s in zip(("start_time", "end_time_estimated"), unix_times, strict=False):
             entry[name] = f"{np.datetime64(round(unix_s * 1000), 'ms')}Z"
         _group(entry, "sample", "NXsample", name=sample.replace("\0", "\ufffd"), depends_on=".")
-        _group(entry, "source", "NXsource", name="unknown")
-        instrument = _group(entry, "instrument", "NXinstrument", name="unknown")
+        texts = {key: str(it).replace("\0", "\ufffd") for key, it in metadata.items()}
+        if "proposal" in texts:
+            entry["experiment_identifier"] = texts["proposal"]
+        _group(entry, "source", "NXsource", name=texts.get("source", "unknown"))
+        instrument = _group(entry, "instrument", "NXinstrument", name=texts.get("instrument", "unknown"))
         wavelengths_a = EV_ANGSTROM / source[PHOTON_ENERGY][()][events]
         wavelengths_a = wavelengths_a if np.ptp(wavelengths_a) else wavelengths_a[0]
         _quantity(_group(instrument, "beam", "NXbeam"), "incident_wavelength", wavelengths_a, "angstrom")

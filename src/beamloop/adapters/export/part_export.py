@@ -1,8 +1,10 @@
 """Brings the files of one part of an epoch up to date, and does no work that an earlier export has done."""
 
+import asyncio
 import math
 import re
 from collections.abc import Callable
+from functools import cached_property
 from importlib.metadata import version
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED, put
 from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.holding import frames_held, is_edited, set_aside_if_edited
+from beamloop.adapters.export.manifest import described
 from beamloop.adapters.export.pixel_scale import PixelScales
 from beamloop.adapters.export.receipts import Basis, Receipt, Receipts, opening_of
 from beamloop.adapters.export.render import DISPUTED, UNPLACED, Subject, is_complete
@@ -46,11 +49,15 @@ class PartExporter:
     ) -> None:
         self.setups = SetupWriter(source, folder)
         self.written_here = 0  # Hits.
+        self.place = ""  # Of the present part among all, in words.
         self._source, self._folder, self.pixels = source, folder, pixels
-        self._flags = flags and pixels
+        self._flags, self._keeps_receipts = flags and pixels, True
         self._scales = PixelScales(source)
         self._helpers, self._progress = helpers, progress
-        self._receipts = Receipts(folder)
+
+    @cached_property
+    def _receipts(self) -> Receipts:
+        return Receipts(self._folder)
 
     async def export(self, part: Part) -> Receipt | None:
         """None if another process is at work on it."""
@@ -95,7 +102,7 @@ class PartExporter:
                 older = None
             if older and older.is_whole and older.basis.is_as_new_as(basis):
                 return older
-            self._progress(f"{subject.stem}: finding the hits")
+            self._progress(f"{self.place}, {subject.stem}: finding the hits")
             found = await self._source.find(part, held)
             basis = replace(
                 basis, batches=found.batches, later_values=found.later_values, pulse_ids=found.pulse_ids
@@ -123,8 +130,20 @@ class PartExporter:
                 return older
             else:
                 receipt = await self._write(part, subject, found, receipt)
+                # While they are in this machine's memory, and not all by the task that happens to end last.
+                await asyncio.gather(
+                    *(asyncio.to_thread(described, self._folder, it) for it in receipt.files)
+                )
             self._receipts.keep(part, receipt := self._list_without_pixels(subject, found, receipt))
             return receipt
+
+    async def write_once(self, part: Part, found: Found) -> list[str]:
+        """Into a folder whose files are never renewed, and so need no receipts. Returns the files' paths."""
+        self._keeps_receipts = False
+        unwritten = Receipt(
+            Basis("", 0, True, 0, BatchSet()), "", 0, 0, 0, 0, {}, disputed=len(found.disputed)
+        )
+        return [*(await self._write(part, self.subject_of(part), found, unwritten)).files]
 
     def _list_without_pixels(self, subject: Subject, found: Found, receipt: Receipt) -> Receipt:
         """Write the list of the part's hits that have no saved pixels. Returns the receipt with their counts."""
@@ -312,12 +331,14 @@ class PartExporter:
             subject = replace(subject, mask_file=await self.setups.compressed_mask(subject.epoch))
 
         def say(count: int) -> None:
-            self._progress(f"{subject.stem}: {count:,} of {len(rows):,} hits")
+            self._progress(f"{self.place}, {subject.stem}: {count:,} of {len(rows):,} hits")
 
         def before_naming(frames: Array) -> None:
             require_all(
                 np.union1d(frames, found.frames[[it for places in misfits.values() for it in places]])
             )
+            if not self._keeps_receipts:
+                return
             self._receipts.withdraw(part)
             if outgrown or not np.array_equal(held, frames[: len(held)]):
                 withdraw_data_set(self._folder, part.epoch.number, self._source.map.epochs)

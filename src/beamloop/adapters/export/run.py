@@ -10,7 +10,7 @@ the parts of the others, or takes over those whose process has died.
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -21,9 +21,10 @@ from msgspec.structs import replace
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.data_set_files import FOLDER as DATA_SETS
 from beamloop.adapters.export.data_set_files import note_data_sets, write_data_sets
-from beamloop.adapters.export.folder import locked, put, whole_file
+from beamloop.adapters.export.folder import locked, put, whole_file, writing_into
 from beamloop.adapters.export.helpers import open_helpers
 from beamloop.adapters.export.holding import streams_in
+from beamloop.adapters.export.manifest import write_manifest
 from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.ownership import (
     claim_folder,
@@ -139,12 +140,13 @@ async def export_near_misses(
     """After `export` into `folder`, write the same epochs' near misses apart from the hits. Returns how many."""
     folder = folder / NEAR_MISSES
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
-        with closing(NearMissSource(snapshot)) as source, open_helpers() as helpers, _writing_into(folder):
+        with closing(NearMissSource(snapshot)) as source, open_helpers() as helpers, writing_into(folder):
             epochs = _chosen(ended_epochs(source.map, source.results), numbers, run, others=True)
             parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]
             claim_folder(folder, snapshot.host.membership.experiment)
             exporter = PartExporter(source, folder, True, helpers, progress)
             done, failures = await _export_parts(defaultdict(lambda: exporter), parts, progress)
+            await _write_manifest(snapshot, folder.parent, progress)
     short = [*exporter.setups.lacking]
     for number, its in done.items():
         written, expected = sum(it.written for it in its), sum(it.found for it in its)
@@ -154,18 +156,6 @@ async def export_near_misses(
             short.append(f"epoch {number} has {written:,} of {expected:,} near misses")
     _require_whole(source, folder, {}, failures, short, without)
     return sum(receipt.written for its in done.values() for receipt in its)
-
-
-@contextmanager
-def _writing_into(folder: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        if isinstance(error, BeamloopError):
-            raise
-        raise InputError(
-            f"Cannot write into {folder}: {error.strerror or error}. Check the disk, and that of TMPDIR."
-        ) from None
 
 
 def _held_in(folder: Path) -> _Held:
@@ -205,13 +195,14 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
         stretches = [it for it in stretches if run in (None, it.run)]
         chosen = _chosen(epochs, numbers, run, bool(stretches and not numbers))
         unplaced = [unplaced_part(it) for it in stretches if not numbers or _may_join(it, epochs) in numbers]
-        with _writing_into(folder):
+        with writing_into(folder):
             flags = pixels and (nxmx or _sensor_of(folder, False, None) is not None)
             files = _files_by_epoch(folder)
             wanted = {it.number for it in chosen} | _outdated(epochs, earlier, files, flags)
             listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             claim_folder(folder, snapshot.host.membership.experiment)
+            (folder / receipts.FOLDER).mkdir(exist_ok=True)
             await require_same_origin(folder, snapshot.host.membership.experiment, source)
             require_same_past(folder, epochs)
             await require_same_runs(folder, epochs, source)
@@ -237,6 +228,7 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
                 if pixels or (folder / DATA_SETS).exists()
                 else []
             )
+            await _write_manifest(snapshot._replace(map=source.map), folder, progress)
     used = [exporter, *as_before.values()]
     _require_whole(
         source, folder, done, failures, [name for it in used for name in it.setups.lacking], without
@@ -265,6 +257,15 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
     )
 
 
+async def _write_manifest(snapshot: Snapshot, folder: Path, progress: Callable[[str], None]) -> None:
+    def write() -> None:
+        with locked(folder / receipts.FOLDER / "manifest.lock", wait=True):
+            write_manifest(folder, snapshot)
+
+    progress("Taking the files' checksums")
+    await asyncio.to_thread(write)
+
+
 async def _write_newest_data_sets(snapshot: Snapshot, folder: Path) -> list[Path]:
     """Exports take turns to read the map and write by it, so a slow one never undoes what a later one wrote."""
     while True:
@@ -280,6 +281,7 @@ async def _write_newest_data_sets(snapshot: Snapshot, folder: Path) -> list[Path
                     _sensor_of(folder, False, None),
                     exclusions,
                     now.cluster.detector.polarisation,
+                    now.cluster.metadata,
                 )
         await asyncio.sleep(_WAIT_S)
 
@@ -306,6 +308,7 @@ async def _export_parts(
         try:
             if not exporter.pixels and not exporter.subject_of(part).geometry_known:
                 continue
+            exporter.place = f"Part {len(parts) - len(waiting):,} of {len(parts):,}"
             if receipt := await exporter.export(part):
                 done[number].append(receipt)
                 if (

@@ -25,7 +25,8 @@ class SetupWriter:
         self._tried: set[str] = set()
         self._masks: dict[str, bytes] = {}
 
-    async def write(self, subject: Subject) -> None:
+    async def write(self, subject: Subject, into: Path | None = None) -> None:
+        """`into` is the folder of the epoch's files, if that is not the export's."""
         epoch, setup = subject.epoch, subject.epoch.setup
         description: dict[str, object] = {
             "epoch": epoch.number,
@@ -45,7 +46,7 @@ class SetupWriter:
                 Path(purpose).stem: await self._file(purpose, name) for purpose, name in setup.files.items()
             }
             description |= msgspec.structs.asdict(setup) | {"files": files}
-        stem = self._folder / subject.subfolder / subject.epoch_stem
+        stem = (into or self._folder) / subject.subfolder / subject.epoch_stem
         put(stem.with_suffix(".json"), msgspec.json.format(msgspec.json.encode(description)) + b"\n")
         if cell := subject.cell():
             put(stem.with_suffix(".cell"), cell.text().encode())

@@ -6,9 +6,9 @@ import math
 import tempfile
 from bisect import bisect_left, bisect_right
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing, closing, suppress
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -42,12 +42,14 @@ from beamloop.storage.client import LogClient
 from beamloop.storage.files import fetch_file
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
+from beamloop.storage.streams import of_streams, stream_kind
 
 _FETCHES_AHEAD = 16
 _TRIES_A_FETCH = 2
 _BYTES_A_GROUP = 4 << 20  # Also about the most of one fetch, unless a single hit is larger.
 _BYTES_A_HIT = 8 << 10  # Its peaks and lattices are about as much work as this many bytes of pixels.
 _ASK_SILENT_EVERY_S = 60.0
+_HOLDINGS_WITHIN_S = 5.0
 
 Blobs = list[bytes | memoryview]
 _Fetched = tuple[range, bytes | memoryview | None]  # Places among the winners, and their pixels.
@@ -184,6 +186,18 @@ class Source:
             return {
                 stream for held in (await log.holdings()).values() if held for stream in held.batches.bounds
             }
+
+    async def new_frames(self, known: BatchSet, take: Callable[[Lot], None], most_batches: int) -> bool:
+        """Read the rows of the batches of whole frames that are not `known`. Returns whether it has left some."""
+        with closing(LogClient(self._host, [it for it in self._nodes if it.name not in self.silent])) as log:
+            holdings = await log.holdings(_HOLDINGS_WITHIN_S)
+        self._ranges.silent |= {name for name, it in holdings.items() if it is None}
+        asked = {node.name for node in self._nodes}  # One that was added is asked the next time.
+        held = {name: it.batches - known for name, it in holdings.items() if it and name in asked}
+        new = of_streams(BatchSet.union(held.values()), lambda stream: stream_kind(stream) == Kind.FRAMES)
+        chosen = new if len(new) <= most_batches else BatchSet.of(islice(new, most_batches))
+        await self._ranges.read({name: its & chosen for name, its in held.items()}, take)
+        return len(chosen) < len(new)
 
     async def batches_of(self, run: int) -> BatchSet:
         return BatchSet.union((await self._ranges.locate(AskRange(run, 0, 0, run + 1))).values())

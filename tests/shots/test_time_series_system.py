@@ -1,0 +1,73 @@
+"""Sixteen delays that are binned afterwards give files on one scale, whose differences are the simulator's."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+
+from beamloop.adapters.export.time_series import Grouping, merge_groups
+from beamloop.errors import InputError
+from tests.shots.time_series import BINS, CHANGES, DELAYS, compared_with_truth, take_series, time_series_rig
+
+pytestmark = pytest.mark.system
+
+DATA_SET = "export/data_sets/0000_sample"
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    with time_series_rig(tmp_path_factory.mktemp("series")) as rig:
+        rig.result = take_series(rig, 1500)
+        rig.listed = [json.loads(line) for line in rig.run("datasets", "--json").splitlines()]
+        rig.run("export")
+    return rig
+
+
+def test_the_list_of_data_sets_has_a_row_for_each_tag_under_the_name_of_its_folder(rig):
+    rows = [(it["name"], it["tag"], it["frames"], it["indexed"]) for it in rig.listed]
+    assert rows == [("0000_sample", it.name, it.included, it.indexed) for it in rig.result.tags]
+
+
+def test_each_delay_differs_from_the_pooled_dark_as_the_truth_does(rig):
+    rig.run("merge", DATA_SET, "--by", "delay_ps", "--bins", BINS, "--dark", "off")
+    correlations, scales = compared_with_truth(rig, rig.folder / "merged")
+    clear = np.flatnonzero(CHANGES > 0.15)
+    assert (
+        np.array_equal(correlations[clear].argmax(axis=1), clear) and (correlations[clear, clear] > 0.4).all()
+    )
+    # No scaling can tell a change of the few strongest reflections from one of scale.
+    assert (np.abs(scales - 1) < 0.02 + CHANGES / 6).all()
+    dark, *groups = json.loads((rig.folder / "merged/groups.json").read_text())
+    assert [round(it["mean"]) for it in groups] == [*range(DELAYS)] and dark["tags"] == ["off"]
+    assert not groups[0]["difference"]["has_signal"] and groups[-1]["difference"]["has_signal"]
+
+
+def test_other_bins_take_only_their_own_crystals_and_say_how_many_are_left(rig):
+    merged = merge_groups([rig.folder / DATA_SET] * 2, Grouping("delay_ps", "-0.5,1.5,3.5", "off"), "", print)
+    assert [it.name for it in merged.groups] == ["dark", "delay_ps_0.5", "delay_ps_2.5"]
+    crystals = sum(it.quality.crystals + it.quality.rejected for it in merged.groups)
+    assert crystals + merged.unplaced == rig.result.remote.indexed and merged.unplaced > crystals
+
+
+@pytest.mark.parametrize(
+    ("grouping", "words"),
+    [
+        (Grouping("delay_ps"), "Say which of the tags off, on is dark"),
+        (Grouping("dealy_ps", dark="off"), "No crystal has a dealy_ps"),
+        (Grouping("delay_ps", dark="of"), "No crystal fits"),
+        (Grouping("delay_ps", "3,1", "off"), "gives no bins"),
+        (Grouping("delay_ps", "300", "off"), "There may be 250"),
+    ],
+)
+def test_a_grouping_that_cannot_be_meant_is_refused(rig, grouping, words):
+    with pytest.raises(InputError, match=words):
+        merge_groups([rig.folder / DATA_SET], grouping, "", print)
+
+
+def test_data_sets_of_another_setting_are_not_pooled(rig):
+    other = shutil.copytree(first := rig.folder / DATA_SET, first.with_name("0002_sample"))
+    facts = json.loads((other / "data_set.json").read_text())
+    (other / "data_set.json").write_text(json.dumps(facts | {"knobs": {"pump_uj": 3.0}}))
+    with pytest.raises(InputError, match="differ in their pump_uj"):
+        merge_groups([first, other], Grouping("delay_ps", dark="off"), "", print)
