@@ -24,6 +24,7 @@ from beamloop.adapters.export.data_set_files import note_data_sets, write_data_s
 from beamloop.adapters.export.folder import locked, put, whole_file, writing_into
 from beamloop.adapters.export.helpers import open_helpers
 from beamloop.adapters.export.holding import streams_in
+from beamloop.adapters.export.logbook import read_logbook
 from beamloop.adapters.export.manifest import write_manifest
 from beamloop.adapters.export.nxmx import Sensor
 from beamloop.adapters.export.ownership import (
@@ -41,6 +42,7 @@ from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unpl
 from beamloop.adapters.set_apart import other_pasts
 from beamloop.adapters.snapshot import Snapshot, forgotten_archives, newest, open_cluster
 from beamloop.adapters.unplaced import Stretch
+from beamloop.api.logbook.entries import Entry
 from beamloop.errors import BeamloopError, InputError, Unreachable, require
 from beamloop.ledger.publishing.published_high_water import after_disputes
 from beamloop.model.epochs import Epoch
@@ -212,7 +214,7 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             exporter = PartExporter(source, folder, pixels, helpers, progress, flags=sensor is not None)
             note_data_sets(folder, epochs)
             if not (tables_kept := counts_more(table, epochs, source.results)):
-                _write_tables(source, listed, folder)
+                _write_tables(source, listed, folder, await read_logbook(snapshot))
             # A CXI file holds energies and counts of lattices, so it is renewed whenever its stream is.
             as_before = {
                 it.number: PartExporter(source, folder, True, helpers, progress, flags=sensor is not None)
@@ -396,7 +398,7 @@ def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[s
         yield f"epoch {number} has the lattices of {indexed:,} of {result.remote.indexed:,}"
 
 
-def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
+def _write_tables(source: Source, epochs: list[Epoch], folder: Path, logbook: list[Entry] | None) -> None:
     """They cover these epochs, and all that were ever exported into the folder."""
     listing = folder / receipts.FOLDER / "epochs.json"
     with locked(listing.with_suffix(".lock"), wait=True):
@@ -410,9 +412,10 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
         unpublished = [
             it for it in source.map.epochs if it.number in numbers and it.number not in source.results
         ]
-        for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
-            with whole_file(folder / name) as path:
-                write(results, source.cluster.detector.rate_hz, path, unpublished)
+        with whole_file(folder / "epochs.csv") as path:
+            write_csv(results, source.cluster.detector.rate_hz, path, unpublished)
+        with whole_file(folder / "report.html") as path:
+            write_report(results, source.cluster.detector.rate_hz, path, unpublished, logbook)
         if any(result.tags for result in results):
             with whole_file(folder / "tags.csv") as path:
                 write_tags_csv(results, path)

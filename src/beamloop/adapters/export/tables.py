@@ -6,6 +6,8 @@ from contextlib import suppress
 from html import escape
 from pathlib import Path
 
+from beamloop.adapters.export.logbook import logbook_html
+from beamloop.api.logbook.entries import Entry
 from beamloop.api.wording import wording
 from beamloop.api.wording.tag_wording import tag_intervals
 from beamloop.api.wording.tune_wording import tune_totals
@@ -148,7 +150,11 @@ def _inert(value: object) -> object:
 
 
 def write_report(
-    results: Sequence[Result], rate_hz: float, path: Path, unpublished: Sequence[Epoch] = ()
+    results: Sequence[Result],
+    rate_hz: float,
+    path: Path,
+    unpublished: Sequence[Epoch] = (),
+    logbook: Sequence[Entry] | None = (),
 ) -> None:
     steady = [result for result in results if result.kind == "steady" and result.edge.coverage.captured]
     captured = sum(result.exposed_frames for result in results)
@@ -196,7 +202,9 @@ def write_report(
         + "</tr>",
         *(_report_row(result, top, tunes.get(result.epoch, "")) for result in steady),
         "</table><p><small>Yield is indexed frames for each frame with beam. The small figures are intervals, "
-        f"and each verdict is against the epoch named under it. {wording.FIGURES_AND_VERDICTS}</small></p></html>",
+        f"and each verdict is against the epoch named under it. {wording.FIGURES_AND_VERDICTS}</small></p>",
+        *logbook_html(logbook),
+        "</html>",
     ]
     path.write_text("\n".join(page), encoding="utf-8")
 
