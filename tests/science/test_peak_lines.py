@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from beamloop.science.formats.peak_lines import peak_lists
+from beamloop.science.formats.peak_lines import REFLECTION_COLUMNS, peak_lists
 
 
 @pytest.mark.parametrize("last", [1.0, -9.9e11, 1e30, np.nan, -np.inf])
@@ -18,3 +18,12 @@ def test_peak_lines_are_those_that_printf_gives(last):
     texts = peak_lists(numbers, panels, names, [0, 3, 0, len(lines) - 3])
     assert texts == ["", "".join(lines[:3]), "", "".join(lines[3:])]
     assert peak_lists(numbers[:0], panels[:0], names, [0]) == [""]
+
+
+def test_reflection_lines_are_those_that_printf_gives():
+    chance = np.random.default_rng(3)
+    hkl, sizes = chance.integers(-1200, 1200, (500, 3)), 10.0 ** chance.integers(-3, 9, (500, 6))
+    numbers = np.column_stack([hkl, (chance.normal(size=sizes.shape) * sizes).astype(np.float32)])
+    line = "%4d %4d %4d %10.2f %10.2f %10.2f %10.2f %6.1f %6.1f p0\n"
+    texts = peak_lists(numbers, np.zeros(500, int), ["p0"], [500], REFLECTION_COLUMNS)
+    assert texts == ["".join(line % tuple(row) for row in numbers.tolist())]

@@ -4,6 +4,7 @@ Shuffled counts are four planes of bytes, and a mask is two. The lowest plane of
 others are nearly empty. For a large frame, each kind gets blocks of its own from `huffman`.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -13,9 +14,9 @@ from beamloop.errors import require
 from beamloop.science.coding.symbols import Unpacked
 from beamloop.science.reduction.photons import Array
 
-_LARGE_PIXELS = 1 << 19  # For fewer, working out the codes takes longer than it saves.
+_LARGE_PIXELS = 1 << 16  # For fewer, working out the codes takes longer than it saves.
 _MOST_ZEROS = 0.93  # With more, runs of zeros take less room than the one bit that a code needs at least.
-_SAMPLE_STEP = 127
+_SAMPLE_BYTES = 1 << 15  # With fewer, chance gives many frames weights of their own, and each needs a new code.
 _ADLER_BASE = 65521
 _ZLIB_HEADER, _LAST_BLOCK = b"\x78\x01", b"\x03\x00"
 
@@ -37,7 +38,7 @@ def deflated(frame: Unpacked, values: Array, are_counts: Array) -> Chunks:
         places, counts = places[order], np.concatenate([counts, values[wide]])[order]
     planes = counts.view(np.uint8).reshape(-1, 4).T
     lowest[masked], lowest[places] = values, planes[0]
-    sample = np.bincount(lowest[::_SAMPLE_STEP], minlength=256)
+    sample = np.bincount(lowest[:: max(size // _SAMPLE_BYTES - 1, 0) | 1], minlength=256)
     if size < _LARGE_PIXELS or sample[0] > _MOST_ZEROS * sample.sum():
         deflater = isal.compressobj(1, wbits=-15)
         noise = [deflater.compress(lowest), deflater.flush(isal.Z_SYNC_FLUSH)]
@@ -45,12 +46,14 @@ def deflated(frame: Unpacked, values: Array, are_counts: Array) -> Chunks:
         noise = noise_block(lowest, sample)
     plane, which = np.nonzero(planes[1:])
     higher = plane * size + places[which], planes[plane + 1, which]
-    mask = _mask_chunk(size, masked)
-    no_count = _mask_chunk(size, masked[~are_counts]) if are_counts.any() else mask
+    mask = _mask_chunk(size, masked.astype(np.int64).tobytes())
+    no_count = _mask_chunk(size, masked[~are_counts].astype(np.int64).tobytes()) if are_counts.any() else mask
     return Chunks(_stream(noise, isal.adler32(lowest), 3 * size, *higher), mask, no_count)
 
 
-def _mask_chunk(size: int, places: Array) -> bytes:
+@lru_cache(4)  # Most frames have the mask of the one before.
+def _mask_chunk(size: int, listed: bytes) -> bytes:
+    places = np.frombuffer(listed, np.int64).copy()
     return _stream([], 1, 2 * size, places, np.ones(len(places), np.uint8))
 
 

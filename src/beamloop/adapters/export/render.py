@@ -22,6 +22,7 @@ from beamloop.ledger.counting.rules import are_rechecked
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, parse_cell
+from beamloop.science.coding.symbols import Unpacked
 from beamloop.science.energies import knob_energy, overruled_by, own_energies
 from beamloop.science.formats.crystfel_stream import Chunk, ChunkFormat, StreamCrystal
 from beamloop.science.geometry import Geometry
@@ -140,6 +141,8 @@ class Renderer:
         """For a subject with flags, `saturated` has each hit's saturated pixels."""
         rows, peaks, photon_ev = hits.rows, hits.peaks, self.energies(hits.rows)
         stream, findings, integrated = b"", np.zeros(len(rows), np.uint8), list[Intensities]()
+        spans = _spans(rows["pixel_bytes"]) if self._subject.pixels else []
+        unpacked = [unpack(hits.pixels.data[span], self.geometry.shape) for span in spans]
         if self._complete:
             screened = q = self.geometry.q(
                 peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"])
@@ -150,11 +153,13 @@ class Renderer:
             findings = self._screener.screen(rows, screened, None, self._min_peaks, self._rules)
             if self._subject.geometry_known:
                 stream = self.format.text(
-                    self._chunks(hits, first_event, photon_ev, findings, integrated), first_event + 1, q
+                    self._chunks(hits, unpacked, first_event, photon_ev, findings, integrated),
+                    first_event + 1,
+                    q,
                 ).encode()
         if not self._subject.pixels:
             return Rendered(stream, None)
-        frames, always = self._frames(hits, saturated)
+        frames, always = self._frames(hits, unpacked, saturated)
         return Rendered(
             stream,
             Events(
@@ -171,16 +176,16 @@ class Renderer:
         )
 
     def _frames(
-        self, hits: Hits, saturated: Sequence[Array]
+        self, hits: Hits, unpacked: list[Unpacked], saturated: Sequence[Array]
     ) -> tuple[list[Chunks], tuple[Array, Array] | None]:
-        """`Events.frames` and `Events.always`.
+        """`Events.frames` and `Events.always`. It writes into `unpacked`.
 
         DIALS reads one mask for a whole file. So with flags, a hidden pixel keeps its count only under the epoch's
         mask. One that is hidden in some frames alone, as by a limit on its value, has to be flagged.
         """
         frames, always, shape = [], None, self.geometry.shape
         for place, span in enumerate(_spans(hits.rows["pixel_bytes"])):
-            frame = unpack(blob := hits.pixels.data[span], shape)
+            frame, blob = unpacked[place], hits.pixels.data[span]
             counts = hidden_counts(blob, shape, len(frame.masked))
             are_counts, others = counts != MASKED, np.zeros(len(counts), np.int32)
             if self._subject.flags:
@@ -191,15 +196,17 @@ class Renderer:
         return frames, always
 
     def _crystals(
-        self, frame: int, crystals: Table, peaks: Table, blob: memoryview, photon_ev: float
+        self, frame: int, crystals: Table, peaks: Table, pixels: Unpacked | None, photon_ev: float
     ) -> tuple[list[StreamCrystal], list[Intensities]]:
         """The crystals of one hit, with their intensities if its pixels are at hand and can be integrated."""
         plain = list(
             map(StreamCrystal, crystals["basis"].astype(np.float64), crystals["resolution_a"].tolist())
         )
-        if not (plain and self._integrator):
+        if not (plain and pixels and self._integrator):
             return plain, []
-        counts = decompress(blob, self.geometry.shape)
+        counts = pixels.small.astype(np.int32)
+        counts[pixels.masked], counts[pixels.places] = MASKED, pixels.counts
+        counts = counts.reshape(self.geometry.shape)
         try:
             found = self._integrator.integrate(
                 counts, peaks, crystals, photon_ev, run=self._subject.epoch.run, frame=frame
@@ -217,16 +224,20 @@ class Renderer:
         ]
 
     def _chunks(
-        self, hits: Hits, first_event: int, photon_ev: Array, findings: Table, integrated: list[Intensities]
+        self,
+        hits: Hits,
+        unpacked: list[Unpacked],
+        first_event: int,
+        photon_ev: Array,
+        findings: Table,
+        integrated: list[Intensities],
     ) -> list[Chunk]:
         """The hits' intensities are added to `integrated`."""
         rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
         chunks, headers = [], stream_headers(rows, epoch, hits.values)
         recovered = are_rechecked(findings, epoch) & (hits.n_crystals > 0)
-        spans = zip(
-            _spans(rows["n_peaks"]), _spans(hits.n_crystals), _spans(rows["pixel_bytes"]), strict=True
-        )
-        for place, (own_peaks, own_crystals, own_pixels) in enumerate(spans):
+        spans = zip(_spans(rows["n_peaks"]), _spans(hits.n_crystals), strict=True)
+        for place, (own_peaks, own_crystals) in enumerate(spans):
             fields = {
                 "hit": "0" if findings[place] & Finding.NOT_A_CRYSTAL.value and not recovered[place] else "1",
                 "photon_energy_eV": f"{photon_ev[place]:f}",
@@ -241,7 +252,7 @@ class Renderer:
                 int(rows["frame"][place]),
                 hits.crystals[own_crystals],
                 peaks[own_peaks],
-                hits.pixels.data[own_pixels],
+                unpacked[place] if unpacked else None,
                 float(photon_ev[place]),
             )
             integrated += found

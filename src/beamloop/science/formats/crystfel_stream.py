@@ -19,14 +19,13 @@ import numpy as np
 from beamloop.errors import InputError
 from beamloop.model.records import PEAK, Table
 from beamloop.science.cell import Cell, Matrix, cell_parameters, has_volume
-from beamloop.science.formats.peak_lines import peak_lists
+from beamloop.science.formats.peak_lines import REFLECTION_COLUMNS, peak_lists
 from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.layout import PHOTON_EV
 
 FORMAT = "CrystFEL stream format 2.3"
 _PEAK_TITLES = "  fs/px   ss/px (1/d)/nm^-1   Intensity  Panel"
 _REFLECTION_TITLES = "   h    k    l          I   sigma(I)       peak background  fs/px  ss/px panel"
-_REFLECTION_LINE = "%4d %4d %4d %10.2f %10.2f %10.2f %10.2f %6.1f %6.1f %s"
 _WIDTHS_A_RADIUS = 2.33  # CrystFEL's profile radius takes in 98% of the peaks.
 _AXES = ("astar", "bstar", "cstar")
 
@@ -290,8 +289,13 @@ class ChunkFormat:
         bases, cell = np.array([crystal.basis for crystal in crystals]).reshape(-1, 3, 3), self._cell
         bases[~(sound := has_volume(bases))] = cell.basis
         reciprocals = 10 * np.linalg.inv(bases).swapaxes(1, 2)
-        for crystal, (a, b, c, alpha, beta, gamma), reciprocal, is_sound in zip(
-            crystals, cell_parameters(bases).tolist(), reciprocals.tolist(), sound, strict=True
+        numbers = np.concatenate([np.empty((0, 9)), *(crystal.reflections for crystal in crystals)])
+        panels = self._geometry.panel_of(numbers[:, -2], numbers[:, -1])
+        numbers[:, -2:] += 0.5
+        counts = [len(crystal.reflections) for crystal in crystals]
+        lists = peak_lists(numbers, panels, self._panel_names, counts, REFLECTION_COLUMNS)
+        for crystal, (a, b, c, alpha, beta, gamma), reciprocal, is_sound, reflections in zip(
+            crystals, cell_parameters(bases).tolist(), reciprocals.tolist(), sound, lists, strict=True
         ):
             if not is_sound:
                 yield ""
@@ -312,16 +316,7 @@ class ChunkFormat:
                 f"num_reflections = {len(crystal.reflections)}",
                 "Reflections measured after indexing",
                 _REFLECTION_TITLES,
-                *self._reflection_lines(crystal.reflections),
-                "End of reflections",
+                f"{reflections}End of reflections",
                 "--- End crystal\n",
             ]
             yield "\n".join(lines)
-
-    def _reflection_lines(self, reflections: Matrix) -> list[str]:
-        if not len(reflections):
-            return []
-        *numbers, fs, ss = reflections.T
-        panels = [self._panel_names[number] for number in self._geometry.panel_of(fs, ss).tolist()]
-        columns = (column.tolist() for column in (*numbers, fs + 0.5, ss + 0.5))
-        return [_REFLECTION_LINE % row for row in zip(*columns, panels, strict=True)]
