@@ -16,7 +16,9 @@ from beamloop.science.reduction.photons import Array
 
 _LARGE_PIXELS = 1 << 16  # For fewer, working out the codes takes longer than it saves.
 _MOST_ZEROS = 0.93  # With more, runs of zeros take less room than the one bit that a code needs at least.
-_SAMPLE_BYTES = 1 << 15  # With fewer, chance gives many frames weights of their own, and each needs a new code.
+_SAMPLE_BYTES = (
+    1 << 15
+)  # With fewer, chance gives many frames weights of their own, and each needs a new code.
 _ADLER_BASE = 65521
 _ZLIB_HEADER, _LAST_BLOCK = b"\x78\x01", b"\x03\x00"
 
