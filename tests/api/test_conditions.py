@@ -247,6 +247,23 @@ def test_a_restarted_api_keeps_the_beginning_and_the_past_even_if_the_store_was_
     night.run(story)
 
 
+def test_a_list_that_cannot_be_renewed_is_not_given():
+    night = Night()
+
+    async def fail():
+        raise Unreachable("No look succeeds.")
+
+    async def story():
+        night.reports = fail
+        await asyncio.sleep(5)
+        with pytest.raises(Unreachable, match="look at the nodes"):
+            await night.situation()
+        del night.reports
+        assert await night.codes() == []
+
+    night.run(story)
+
+
 def test_the_oldest_events_give_way(monkeypatch):
     monkeypatch.setattr(past, "MOST_EVENTS", 4)
     night = Night()
@@ -295,6 +312,7 @@ NO_PARTNER = ("copies: No other node can take a second copy.",)
             [("archive0", "archive", "silent"), ("broker0", "broker", "silent")],
             ["archive_unreachable", "indexing_stopped"],
         ),
+        ([("archive0", "archive", "ready", {}, ("racks: All share a disk.",))], ["archive_setup"]),
         ([("store0", "store", "ready", {}, ("etcd is full",))], ["control_down"]),
         ([("ledger0", "ledger", "ready", {}, ("of a later release: text",))], ["other"]),
         ([("edge0", "broker", "ready", {}, (), (Restart(3.0, True),))], ["node_restarted"]),

@@ -106,7 +106,7 @@ def test_an_undecided_headline_has_no_direction_offers_a_button_and_shows_a_lost
     beamline.shown = {"epoch": 2, "verdict": verdict, "remote": lower}
     page.goto(beamline.urls[0])
     expect(page.locator("#metrics .of-yield")).to_contain_text(
-        re.compile(r"17.0%.*on average; was 20.0%.*1.16.*just around the move")
+        re.compile(r"17.0%.*on average; was 20.0%.*1.16.*around the move")
     )
     expect(page.locator("#headline")).to_have_text("?Too early to tell")
     expect(page.locator("#known")).to_contain_text(f"The button “{page.inner_text('#try')}” can settle it")

@@ -46,14 +46,6 @@ KINDS = {
         "Start the detector's gateway or sender again.",
         saving="Probably not",
     ),
-    "data_lost": Kind(
-        "critical",
-        "Saved data can no longer be found",
-        "Both copies of some frames are out of reach. They are lost unless a disk comes back.",
-        "Do not wipe any disk. Start every node, and call the beamline's computing support.",
-        "lost: |lost pixels: The archive",
-        saving="Some saved frames are gone",
-    ),
     "frames_dropped": Kind(
         "critical",
         "Some frames are not reaching the disks",
@@ -70,6 +62,15 @@ KINDS = {
         "Bring back the link to the archive, or free space on that disk. Otherwise lower the frame rate.",
         "disk: It will be full",
         saving="Yes, but not for long",
+    ),
+    # It may never end, so it comes after the other critical ones, and hides none of them.
+    "data_lost": Kind(
+        "critical",
+        "Saved data can no longer be found",
+        "Both copies of some frames are out of reach. They are lost unless a disk comes back.",
+        "Do not wipe any disk. Start every node, and call the beamline's computing support.",
+        "lost: |lost pixels: The archive",
+        saving="Some saved frames are gone",
     ),
     "edge_down": Kind(
         "warning",
@@ -123,7 +124,7 @@ KINDS = {
         "The archive is out of reach",
         "Frames are saved twice at the beamline, but its disks fill up meanwhile.",
         f"Check the link to the compute centre, and the archive nodes. {_SUPPORT}",
-        "link: |racks: |archive: ",
+        "link: ",
         explained_by=("not_saving", "edge_down"),
     ),
     "network": Kind(
@@ -150,7 +151,7 @@ KINDS = {
         "warning",
         "The threshold or mask rejects most hits",
         "The rejected frames do not count as hits. They are kept as far as there is room, and can be counted later.",
-        "Put min_peaks, false_peaks or the mask back to what it was.",
+        "Put the threshold or the mask back, as in `beamloop steer min_peaks=12`.",
     ),
     "no_hits": Kind(
         "warning",
@@ -172,7 +173,8 @@ KINDS = {
         "The detector or its sender has a fault",
         "Some frames may be refused, incomplete or left out of the results.",
         "Do what the details say.",
-        "detector: |gateway: |frames: (?!A lane sends raw)|pedestal: |counter: The|reduction: (?!The geometry)",
+        "detector: (?!hot pixels)|gateway: |frames: (?!A lane sends raw)|pedestal: "
+        "|counter: The|reduction: (?!The geometry)",
     ),
     "instrument": Kind(
         "warning",
@@ -224,13 +226,19 @@ KINDS = {
         "A node reports a fault",
         "The details say what it affects.",
         "Do what the details say.",
-        "witness: ",
+        "witness: The",
     ),
     "one_disk": _note(
         "Both copies of each frame are on one disk",
         "The loss of that disk would take both.",
         "Before the next beam time, give the second edge node a disk of its own.",
         "one disk: ",
+    ),
+    "archive_setup": _note(
+        "The archive is not set up as it should be",
+        "The beamline's disks keep their copies meanwhile, and may fill up.",
+        "Do what the details say when there is time.",
+        "racks: |archive: ",
     ),
     "node_restarted": _note("A node died and was restarted", "It catches up by itself.", _NOTHING),
     "catching_up": _note(
@@ -267,7 +275,7 @@ KINDS = {
         "Some spots are not from the sample's crystals",
         "They do not count towards the yield.",
         "Do what the details say when there is time.",
-        "salt: |streak: |hot pixels: |second_cell: ",
+        "salt: |streak: |hot pixels: |detector: |second_cell: ",
     ),
     "no_cell": _note(
         "No unit cell is known yet",
@@ -279,7 +287,7 @@ KINDS = {
         "There is a remark on this setting",
         "No frame is at risk.",
         _NOTHING,
-        "frames: |hutch: |metric: |upset: |readback: |reduction: |counter: ",
+        "frames: |hutch: |metric: |upset: |readback: |reduction: |counter: |witness: ",
     ),
 }
 

@@ -8,6 +8,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
@@ -24,12 +25,14 @@ from beamloop.api.feed import Feed
 from beamloop.api.monitor import Monitor
 from beamloop.config.cluster import Cluster
 from beamloop.control.store import Store
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.results import Result
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
+GOOD_FOR_S = 4.0
 TREND_LOOKS = 4  # Say whether frames are being captured and saved.
 DISK_LOOKS = 60
 NOTICED_WITHIN_S = 10.0  # Frames may have been lost for so long before a condition began.
@@ -62,10 +65,16 @@ class Watcher:
         self._outages: list[tuple[float, Event]] = []  # The recent ones, each with when its losses may begin.
         self._is_saving = False
         self._situation: Situation | None = None
-        self._looked = asyncio.Event()
+        self._looked, self._looked_s = asyncio.Event(), -math.inf
 
     async def situation(self) -> Situation:
-        await self._looked.wait()
+        """Raises `Unreachable` rather than give one that is out of date."""
+        if self._host.now() > self._looked_s + GOOD_FOR_S:
+            self._looked.clear()
+            try:
+                await asyncio.wait_for(self._looked.wait(), GOOD_FOR_S)
+            except TimeoutError:
+                raise Unreachable("This API process has not managed to look at the nodes lately.") from None
         self._situation = self._situation or self._summed_up()
         return self._situation
 
@@ -78,10 +87,11 @@ class Watcher:
             tasks.create_task(self.past.run())
             while True:
                 began_s = self._host.now()
-                look = self._look(await self._monitor.reports(), self._feed.held())
-                # Without fresh results, only a second look can tell whether frames are being saved.
-                if look.is_fresh or len(self._trend) > 1:
-                    self._take(look)
+                with suppress(BeamloopError):
+                    look = self._look(await self._monitor.reports(), self._feed.held())
+                    # Without fresh results, only a second look can tell whether frames are being saved.
+                    if look.is_fresh or len(self._trend) > 1:
+                        self._take(look)
                 await asyncio.sleep(began_s + LOOK_EVERY_S - self._host.now())
 
     def _look(self, nodes: Sequence[NodeReport], result: Result | None) -> Look:
@@ -128,6 +138,7 @@ class Watcher:
         if look.result:
             self._follow_losses(look.result, unix_s)
         self.nodes, self._is_saving, self._situation = look.nodes, look.is_saving, None
+        self._looked_s = self._host.now()
         self._looked.set()
 
     def _is_of_the_start(self, event: Event) -> bool:

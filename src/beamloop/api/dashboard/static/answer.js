@@ -121,7 +121,7 @@ export function metricTiles(result, against) {
       element("p", { className: "quiet" }, interval ? `${text(interval.low)} to ${text(interval.high)}` : ""),
       element("p", {}, withheld ? `epoch ${isOld(result, 0) ? result.epoch : against.epoch} is being indexed again` : before ? `on average; was ${text(before.value)}` : ""),
       ratioBar(change, span),
-      element("p", { className: "quiet" }, change ? `${factorText(change)} just around the move` : ""),
+      element("p", { className: "quiet" }, change ? `${factorText(change)} around the move` : ""),
     );
   });
 }
