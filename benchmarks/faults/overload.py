@@ -71,10 +71,11 @@ def real(options, times):
     edges = [line["result"]["edge"] for line in results if 1 <= line["t"] < end_s]
     times_s = [line["t"] for line in results if 1 <= line["t"] < end_s]
     fresh = np.average([not edge["stale"] for edge in edges], weights=np.diff([*times_s, end_s]))
-    hit = truth["crystals"] > 0
+    hit, ages_s = truth["crystals"] > 0, [edge["age_s"] for edge in edges]
     print(
         f"{times:g} times: {rate_hz:.0f} frames/s acknowledged ({rate_hz / options.highest:.0%}), fresh {fresh:.1%}, "
-        f"oldest {max(edge['age_s'] for edge in edges):.2f} s, hits {hit[kept].mean():.2%} "
+        f"age {min(ages_s):.2f} to {max(ages_s):.2f} s (median {np.median(ages_s):.2f}), "
+        f"hits {hit[kept].mean():.2%} "
         f"± {np.sqrt(hit.mean() / max(kept.sum(), 1)):.2%} of {hit.mean():.2%}, load {os.getloadavg()[0]:.0f}",
         flush=True,
     )
