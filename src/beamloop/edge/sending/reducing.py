@@ -23,7 +23,8 @@ T = TypeVar("T")
 _Glance = tuple[int, bytes]  # The address of a frame, and the fingerprint of eight of its rows.
 
 _LARGE_FRAME_BYTES = 1 << 19  # Finding each of smaller frames would cost more than sharing a call saves.
-_CALL_S, _CALL_SHARE = 0.2, 0.2  # What a shared call should take at most, and as a share of the window.
+# A shared call should take no longer, since the frames that keep a result fresh wait for one and are then part of one.
+_CALL_S, _PATIENCE_S = 0.04, 0.8
 
 
 class CallSharing:
@@ -34,15 +35,14 @@ class CallSharing:
 
     def __init__(self, threads: int, window_s: float) -> None:
         self._threads = threads  # The more threads, the longer each waits for the GIL.
-        self._call_s = min(_CALL_S, _CALL_SHARE * window_s)
-        self.patience_s = min(4 * self._call_s, window_s / 2)
+        self.patience_s = min(_PATIENCE_S, window_s / 2)
         self._blocks, self._stopped_until = 1, -math.inf
 
     def most_blocks(self, now: float) -> int:
         return self._blocks if now >= self._stopped_until else 1
 
     def note_call(self, blocks: int, took_s: float) -> None:
-        fitting = self._call_s * blocks / took_s if took_s > 0 else math.inf
+        fitting = _CALL_S * blocks / took_s if took_s > 0 else math.inf
         self._blocks = max(int(min(fitting, self._threads)), 1)
 
     def stop_until(self, time: float) -> None:
