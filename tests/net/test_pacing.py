@@ -8,14 +8,14 @@ import pytest
 from beamloop.net.transport import pacing
 from beamloop.net.transport.sockets import Delivery, delivery_of
 
-COPIES = pacing.COPIES_QUEUE_S, pacing.COPIES_LEAST_SHARE
-PULLS = pacing.PULLS_QUEUE_S, pacing.PULLS_LEAST_SHARE
+COPIES = pacing.USUAL
+PULLS = pacing.GIVING_WAY
 STEP_S, FULL_QUEUE_S = pacing.SAMPLE_EVERY_S, 0.08
 
 
 def share_a_queue(kinds, bytes_per_s, rows_share=lambda _: 0.1, foreign_s=lambda _: 0.0, seconds=10):
     """For each step: the queue, and each sender's share of the path. Unpaced TCP sends a fifth more than passes."""
-    paces, delivered, steps = [pacing.Pace(*kind) for kind in kinds], [0.0] * len(kinds), []
+    paces, delivered, steps = [pacing.Pace() for _ in kinds], [0.0] * len(kinds), []
     queue_s = seen_s = 0.0
     for now in (step * STEP_S for step in range(round(seconds / STEP_S))):
         sent = [min(pace.bytes_per_s / bytes_per_s, 1.2) for pace in paces]
@@ -25,7 +25,7 @@ def share_a_queue(kinds, bytes_per_s, rows_share=lambda _: 0.1, foreign_s=lambda
         seen_s += 0.3 * (queue_s + foreign_s(now) - seen_s)  # TCP smooths its round trip.
         for number, pace in enumerate(paces):
             delivered[number] += shares[number] * bytes_per_s * STEP_S
-            pace.note(Delivery(round(delivered[number]), seen_s, 1448, True, False), now)
+            pace.note(Delivery(round(delivered[number]), seen_s, 1448, True, False), now, kinds[number])
         steps.append((queue_s, shares))
     return steps
 
@@ -47,13 +47,13 @@ def test_pulls_give_way_to_copies_and_are_not_stopped():
     assert copies > 0.85 and pulls > 0.01
 
 
-def test_a_delay_that_is_no_queue_costs_at_most_half_and_only_while_it_lasts():
-    steps = share_a_queue([COPIES], 1e8, lambda _: 0.0, lambda now: 0.05 * (now < 6))
-    assert mean_shares(steps[100:300])[0] > 0.45 and mean_shares(steps[350:])[0] > 0.97
+def test_a_delay_that_is_no_queue_costs_at_most_half_and_only_for_some_seconds():
+    steps = share_a_queue([COPIES], 1e8, lambda _: 0.0, lambda _: 0.05)
+    assert mean_shares(steps[50:200])[0] > 0.45 and mean_shares(steps[300:])[0] > 0.9
 
 
 def test_a_path_without_a_queue_is_not_paced_and_one_that_has_widened_is_freed():
-    pace, limits = pacing.Pace(*COPIES), []
+    pace, limits = pacing.Pace(), []
     for step, queue_s in enumerate([0.0, 0.0, 0.04] * 20 + [0.05] * 10 + [0.0] * 120):
         pace.note(Delivery(step * 10**6, queue_s, 1448, True, False), step * STEP_S)
         limits.append(pace.bytes_per_s)
@@ -61,7 +61,7 @@ def test_a_path_without_a_queue_is_not_paced_and_one_that_has_widened_is_freed()
 
 
 def test_copies_are_behind_only_while_they_send_without_a_break():
-    pace, behind = pacing.Pace(*COPIES), []
+    pace, behind = pacing.Pace(), []
     for step in range(120):
         pace.note(Delivery(step * 10**6, 0.03, 1448, True, False), step * STEP_S)
         behind.append(pace.is_behind(step * STEP_S))
