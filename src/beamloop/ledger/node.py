@@ -48,7 +48,7 @@ from beamloop.ledger.upkeep.loss_rescan import LossRescan
 from beamloop.ledger.upkeep.losses import watch_for_losses
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, RowFlag, Status
 from beamloop.model.tags import Tagging
 from beamloop.net.calls import Router
 from beamloop.net.centre_reports import CentreReports
@@ -129,7 +129,7 @@ def _warm_up(detector: DetectorConfig) -> None:
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
         rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(1, DETAIL_TYPE[kind])
         if kind == Kind.FRAMES:
-            rows["n_peaks"] = 1
+            rows["n_peaks"], rows["flags"] = 1, RowFlag.HIT.value
         else:
             rows["status"], rows["n_crystals"], details["basis"] = Status.INDEXED, 1, np.eye(3)
         join.take(BatchId(0, 0), Records(kind, 0, rows, details))
