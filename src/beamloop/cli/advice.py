@@ -31,7 +31,7 @@ def advice(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Show the measured beam centre and distance, and any cell that was found. Apply the correction."""
+    """Check the beam centre, the distance and the unit cell against the hits. --apply corrects them."""
     from beamloop.api.client.client import connect
 
     with connect(url) as client:

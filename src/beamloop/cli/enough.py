@@ -39,7 +39,7 @@ def enough(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Predict a data set's completeness and multiplicity, and the beam time still needed."""
+    """Say whether this sample has enough data for a structure, or how much more beam time it needs."""
     from beamloop.api.client.client import connect
 
     with connect(url) as client:

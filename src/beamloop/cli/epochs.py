@@ -23,7 +23,7 @@ def epochs(
         str | None, typer.Option(help="Only this tag's frames. JSON always has every tag.")
     ] = None,
 ) -> None:
-    """List the epochs, with their settings, yields and verdicts."""
+    """List the settings so far, which are called epochs, with their yields and verdicts."""
     from beamloop.api.client.client import connect
     from beamloop.cli._user_metrics import fetch
 

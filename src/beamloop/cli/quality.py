@@ -28,7 +28,7 @@ def quality(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Show CC1/2, Rsplit and I/sigma of a data set's merged intensities, by shell."""
+    """Say how good this sample's merged data are: CC1/2, Rsplit and I/sigma in each resolution shell."""
     from beamloop.api.client.client import connect
 
     with connect(url) as client:

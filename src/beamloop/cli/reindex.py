@@ -37,7 +37,7 @@ def reindex(
     epoch: Annotated[int | None, typer.Option(min=0, hidden=True)] = None,
     command_id: Annotated[str | None, typer.Option("--id", help="To retry a command, give its id.")] = None,
 ) -> None:
-    """Correct the geometry or the cell from now on, and index the earlier epochs again as backfill.
+    """Correct the geometry or the cell from now on, and index the earlier hits again in spare time.
 
     With neither, earlier epochs get the indexer, geometry and cell that are in force now.
     """

@@ -40,7 +40,7 @@ def trial(
         int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")
     ] = None,
 ) -> None:
-    """Alternate the present setting and a new one until the verdict is sure, and stay at the winner.
+    """Move the knobs back and forth between the present setting and a new one, and keep the better.
 
     Ctrl-C goes back to the old setting. Exits with 0 if it ran its course, 130 after Ctrl-C, and otherwise 1.
     """

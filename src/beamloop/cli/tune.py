@@ -42,7 +42,7 @@ def tune(
         int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")
     ] = None,
 ) -> None:
-    """Find the value with the most indexed frames a second, and with --hold follow it as it drifts.
+    """Move one or two knobs to where most frames are indexed, and with --hold keep following that spot.
 
     Ctrl-C, Stop, anybody's command or a turn by hand ends it where it is. Closing the terminal does not.
     Exits with 0 if it found the best value or a person ended its hold, 130 after Ctrl-C, and otherwise 1.

@@ -14,7 +14,7 @@ def watch(
     as_json: Json = False,
     seconds: Annotated[float | None, typer.Option(min=0, help="Stop after this long.")] = None,
 ) -> None:
-    """Follow the current epoch live, until Ctrl-C."""
+    """Show the results and the conditions as they change, until Ctrl-C."""
     from beamloop.api.client.client import connect
 
     seconds = math.inf if seconds is None else seconds

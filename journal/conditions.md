@@ -1,0 +1,65 @@
+# One list of conditions
+
+## The problem
+
+A model that ran a night shift on 0.6.0 had four places to look: the result's warnings, each node's alarms, the nodes' states, and the stale banner.
+None said what its words meant for the data. With one of two edge nodes dead, the page showed the same red banner as for a result that was 1.1 s old,
+and called the healthy node "Starting". "edge0 died" stood for 20 minutes after the node was back. Nothing said afterwards whether frames were lost.
+
+## Where the list is made
+
+These were weighed on paper. Only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| In the ledger, as part of the result | The list is needed most when the ledger or the store is down. The ledger's loop is also the first limit at full size |
+| Each node raises typed conditions | About 100 sentences in 40 files would change, and the messages too, which 0.6.0 must still read during an upgrade. No node can tell a cause from its effects |
+| The API asks the ledger for the live view's diagnosis each second | It costs the ledger 5 to 14 ms a look, for ever, from each API process. The published windows already say whether there is beam and jet |
+| **Each API process works it out once a second, from the nodes' health and the published results** | Chosen. It needs no new message, and goes on without the store and the ledger |
+
+So the nodes' alarms and the results' warnings remain, as the documented fields and as the list's raw material. The page, `status`, `watch` and the PV no longer show them
+by themselves. The catalogue sorts them by their first words. A sentence that it does not know still shows, as a warning from a node or a remark from a result.
+
+## Holding still
+
+A condition begins after its cause has been seen in every look for 2 s, and ends likewise. The first look of a process is believed at once, so that
+`status` never says that all is well just because the API has restarted. Prometheus' own `for` is therefore 0 s.
+
+The stale banner must come within a second, so only its end can wait. It goes once results have been fresh for 3 s. It is grey now, and red means that data are at risk.
+
+## What an outage cost
+
+| Option | Verdict |
+|---|---|
+| The rise of `missing` between the outage's two ends | Frames become missing only after the resend window, so the figure and a condition based on it come after the outage is over. It also needs a baseline, which a restart loses |
+| The `missing` of the epochs that it touched | It blames the outage for whatever a long epoch lost an hour before |
+| **Captured less included, over the one-second windows of that time** | Chosen. It needs only two clock times, and falls to zero as late frames arrive. It is followed for five minutes |
+
+Windows have no count of pixels, so hits without pixels are those of the whole epochs.
+The figure belongs to an "outage", which is any stretch in which some condition put data at risk. Outages never overlap, so their losses add up.
+
+## Sharing the past between API processes
+
+One shared key for each open condition would have two processes fight whenever they disagree, as in a partition. So each writes only its own keys, and readers
+join events that overlap. An acknowledgement is one clock time, up to which past events are hidden.
+
+## The logbook
+
+A note could have been a key that the API writes. But the store is rebuilt from the witness after a loss, and only the agent's writes are witnessed.
+So a note is a command that moves nothing. That also gives it an id against doubling, a sender and an order, and the same field says why a move was made.
+The logbook stores nothing of its own: it is the decided commands, the turns by hand and the past conditions, sorted by time.
+
+## Wrong guesses
+
+- The dead jet was at first judged only while results were fresh. On an overloaded machine they were stale for all of a 20 s drop-out, and the rule never fired.
+  It now goes by the newest windows that have frames.
+- `/metrics` at first asked the nodes itself. A silent node makes that take 0.7 to 1.4 s, which is longer than a scrape of every second may take, just when it matters. It now serves the last look.
+- "The archive nodes share a disk" was at first a warning. Every cluster of one machine has it, so such a cluster would have paged somebody all night. Standing faults of the set-up are information.
+- `init` at first refused a geometry without its calibration. But sites run `init` first and take their dark frames later, so it now says that one is still needed.
+- With the link down, the first list said "A node does not answer", and with an edge node dead it also blamed the motors. Conditions now name the ones that explain them.
+
+## What is left
+
+- A warning or critical condition cannot be silenced in beamloop. `data_lost` may last for the rest of an experiment, and only Alertmanager can mute it.
+- A threshold that is too low, so that noise makes hits, raises no condition. The verdict on that move says "Worse" only if the yield falls.
+- The Grafana dashboard's queries ran against Prometheus, but the file was never loaded into a Grafana.
