@@ -216,6 +216,6 @@ class Committer:
                 mark, self._lease.term, committed_beat, follows, dispensable, self._sequencer.head.dispensable
             )
         except Unreachable as error:
-            self.trouble = f"The watermark waits. {error}"
+            self.trouble = f"New frames cannot be assigned to their setting yet. {error}"
             raise
         self.trouble = None
