@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.parts import Part, ended_epochs, parts_of
 from beamloop.adapters.processes import process_pool
-from beamloop.adapters.snapshot import Snapshot, unreached
+from beamloop.adapters.snapshot import Snapshot, caught_up, unreached
 from beamloop.adapters.unplaced import find_unplaced
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap, geometry_name
@@ -33,6 +33,7 @@ from beamloop.storage.frame_range import RangeReader
 
 PART_FRAMES = 250_000
 MOST_PROCESSES = 64
+MOST_REPEATS = 3
 _STRETCH_FRAMES = 10**9  # Unplaced frames are named in as few stretches as will do.
 
 
@@ -67,13 +68,51 @@ Recounter = Callable[[Part, frozenset[str]], Awaitable[Recounted]]  # It is told
 
 
 async def audit_cluster(snapshot: Snapshot, progress: Callable[[str], None]) -> Audit:
+    """A frame that comes late can reopen a final epoch while it is recounted. That epoch is then recounted again."""
+    found = await _audit(snapshot, progress, None)
+    for _ in range(MOST_REPEATS):
+        differing = (it.epoch for it in found.epochs if it.differences and it.state == "final")
+        versions = {number: snapshot.results[number].version for number in differing}
+        snapshot = await caught_up(snapshot, partial(_are_all_renewed, versions))
+        if not (renewed := _renewed(versions, snapshot)):
+            break
+        again = {it.epoch: it for it in (await _audit(snapshot, progress, renewed)).epochs}
+        epochs = [again.get(it.epoch, it) for it in found.epochs]
+        agrees = not found.unplaced and not any(it.differences for it in epochs)
+        found = replace(found, agrees=agrees, epochs=epochs)
+    return found
+
+
+def _renewed(versions: dict[int, int], snapshot: Snapshot) -> set[int]:
+    results = snapshot.results
+    return {
+        number for number in versions.keys() & results.keys() if results[number].version > versions[number]
+    }
+
+
+def _are_all_renewed(versions: dict[int, int], snapshot: Snapshot) -> bool:
+    return _renewed(versions, snapshot) == versions.keys()
+
+
+async def _audit(snapshot: Snapshot, progress: Callable[[str], None], only: set[int] | None) -> Audit:
     """On all cores, unless there is too little to repay the start of their processes."""
     host, cluster, epoch_map, results, due, *_ = snapshot
-    frames = sum(result.edge.coverage.included for result in results.values())
+    frames = sum(
+        result.edge.coverage.included for result in results.values() if not only or result.epoch in only
+    )
     count = min(len(os.sched_getaffinity(0)), frames // PART_FRAMES, MOST_PROCESSES)
     holders, reader = snapshot.holders, reader_for(cluster)
     audit = partial(
-        audit_records, host, holders, reader, epoch_map, results, progress, stopped=not due, due=due
+        audit_records,
+        host,
+        holders,
+        reader,
+        epoch_map,
+        results,
+        progress,
+        stopped=not due,
+        due=due,
+        only=only,
     )
     if count < 2:
         return await audit()
@@ -100,10 +139,12 @@ async def audit_records(
     *,
     stopped: bool = False,
     due: Watermark | None = None,
+    only: set[int] | None = None,
 ) -> Audit:
     """The map and the results are of one instant, before any record is read, so the cluster may be running.
 
     Its results must then have reached `due`. If it has `stopped`, they must count every frame that is stored twice.
+    `only` chooses some epochs by number.
     """
     reader.geometries, epochs = epoch_map.geometries, ended_epochs(epoch_map, results)
     recount = recount or partial(_recount, host, nodes, reader)
@@ -115,9 +156,10 @@ async def audit_records(
             for it in await find_unplaced(ranges, epochs, _STRETCH_FRAMES, BatchSet())
             if stopped or (mark and (it.run, it.first_frame) < (mark.run, mark.frame))
         ]
+    epochs = [epoch for epoch in epochs if only is None or epoch.number in only]
     parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]
     waiting, unread = enumerate(parts), frozenset(ranges.silent)
-    recounts: list[list[Recounted]] = [[] for _ in epochs]
+    recounts: dict[int, list[Recounted]] = {epoch.number: [] for epoch in epochs}
 
     async def take_parts() -> None:
         nonlocal unread
@@ -128,7 +170,7 @@ async def audit_records(
 
     await asyncio.gather(*(take_parts() for _ in range(at_once)))
     found = []
-    for epoch, its in zip(epochs, recounts, strict=True):
+    for epoch, its in zip(epochs, recounts.values(), strict=True):
         result = results.get(epoch.number)
         once, twice = _sum([it.once for it in its]), _sum([it.twice for it in its])
         stored, safe = total(once), total(twice)
