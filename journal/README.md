@@ -192,6 +192,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Nodes join and leave by a list that only moves forwards](membership.md)
 - [Installing a build one machine at a time](rolling-upgrades.md)
 - [Making "all is well" true](health.md)
+- [One list of conditions, and the logbook](conditions.md)
 - [When a silent lane is named](naming-a-dead-lane.md)
 - [Naming outages: a centre that moves, an empty archive, a dead lane, a path that drops large packets](naming-outages.md)
 

@@ -482,3 +482,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2582](N2582-each-connection-kept-its-call-numbers.md) | 3 | fixed |
 | [N2583](N2583-a-poll-without-news-got-an-error.md) | 3 | fixed |
 | [N2601](N2601-stranded-rows-were-saved-one-by-one.md) | 2 | fixed |
+| [N2660](N2660-moving-beside-a-late-stop.md) | 3 | fixed |
