@@ -136,6 +136,7 @@ def cost(folder, options):
                 rig.series = replace(rig.series, captured=first + at + block)
                 some = {name: it[at : at + block] for name, it in values.items()} if with_values else None
                 rig.lane.offer(rig.series.run, its, Loan(pixels[own]), values=some)
+                await rig.lane.flush(500)
                 await asyncio.sleep(max(began + (at + block) / 10_000 - time.monotonic(), 0))
             await rig.lane.flush()
 
@@ -143,7 +144,7 @@ def cost(folder, options):
             before = cpu_times(pids)
             rig.call(turn(with_values))
             spent_s[with_values].append([it - before[pid] for pid, it in cpu_times(pids).items()])
-        assert not rig.lost
+        assert not rig.lost, rig.lost[0][2]
         on, off = (np.mean(spent_s[it][1:], axis=0) / 20_000 * 1e6 for it in (True, False))
         print(
             f"blocks of {block}: lane, edges and ledger took {on.round(1)} us a frame, and {off.round(1)} without"

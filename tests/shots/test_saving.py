@@ -108,6 +108,8 @@ def test_a_gap_is_stored_as_missing_and_not_as_zero():
     values = {"a": [1, None], "b": [None, 0.5], "c": np.ma.array([7, 0], mask=[False, True], dtype="u2")}
     ((_, lines),) = sheets_in(pack_values([3, 4], values))
     assert lines["a"].tolist() == [1, MISSING_INT] and lines["c"].tolist() == [7, MISSING_INT]
+    ((_, large),) = sheets_in(pack_values([3, 4], {"pulse_id": [None, np.uint64(2**62 + 1)]}))
+    assert large["pulse_id"].tolist() == [MISSING_INT, 2**62 + 1]
     assert np.isnan(lines["b"][0]) and lines["b"][1] == 0.5
 
 

@@ -35,8 +35,12 @@ class ShotRoutes:
         self._services, self._recent = services, Recent()
         self._shots: Shots | None = None
         self._loading = asyncio.Lock()
+        # So that a timing tool's first values do not wait for it.
+        self._preloading = asyncio.create_task(self._loaded()) if services.cluster.values else None
 
     def close(self) -> None:
+        if self._preloading:
+            self._preloading.cancel()
         if self._shots:
             self._shots.close()
 

@@ -69,7 +69,9 @@ class ValuesGate:
         if older := [name for name, it in answers.items() if it and it.newest_format < VALUES_FORMAT]:
             self._obstacle = f"Install the new build for {', '.join(older)}."
             self._decided.set()
-        elif not is_new and (silent := [name for name, it in answers.items() if not it]):
+        elif not is_new and (
+            silent := [it.name for it in nodes if it.role != "broker" and not answers[it.name]]
+        ):
             self._obstacle = f"They are saved once {', '.join(silent)} can say which build it runs."
         else:
             self._members.learn(MemberList(stored_format=VALUES_FORMAT))

@@ -89,7 +89,8 @@ def _column(name: str, given: Any) -> npt.NDArray[Any]:
     column: npt.NDArray[Any] = np.asanyarray(given)
     if column.dtype.kind == "O" and column.ndim == 1:
         gaps = [it is None for it in column]
-        column = np.ma.array([0 if gap else it for gap, it in zip(gaps, column, strict=True)], mask=gaps)
+        # False takes on any type. A 0 would make floats of unsigned numbers.
+        column = np.ma.array([False if gap else it for gap, it in zip(gaps, column, strict=True)], mask=gaps)
     kind = column.dtype.kind
     if kind not in "biuf" or (kind == "u" and column.itemsize == 8 and (column >> 63).any()):
         raise InputError(f"The value {name} must be numbers, and whole ones must lie below 2**63.")

@@ -110,6 +110,8 @@ class Stretch:
             lots: list[Lot] = []
             read.update(await ranges.read({name: its - read for name, its in by_node.items()}, lots.append))
             logs.require_enough()
+            if unread := BatchSet.union(by_node.values()) - read:
+                raise Unreachable(f"The edge nodes listed {len(unread):,} batches that none of them gave.")
             await logs.host.offload(records.add, [lot.records for lot in lots])
 
         await take_in(held)

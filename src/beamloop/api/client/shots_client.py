@@ -1,13 +1,16 @@
 """The client's calls about single shots. NumPy is imported only by those that need it."""
 
+import math
 import time
 from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import TYPE_CHECKING, Any
 from urllib.parse import urlencode
 
 import msgspec
 
-from beamloop.api.client.transport import Transport, decoded, refusal
+from beamloop.api.client.quality_client import through_takeover
+from beamloop.api.client.transport import Answer, Transport, decoded, refusal
 from beamloop.errors import InputError
 from beamloop.model.shot_documents import FramePiece, ShotMap, ValuesSaved
 
@@ -27,6 +30,10 @@ class ShotCalls:
 
     _transport: Transport
 
+    def _request(self, path: str, body: bytes | None = None) -> Answer:
+        """Each of them is safe to repeat, as when an edge node has just died."""
+        return through_takeover(partial(self._transport.request, path, body), math.inf)
+
     def frames(
         self, epochs: Epochs = None, *, first_frame: int = 0, end_frame: int | None = None
     ) -> "dict[str, npt.NDArray[Any]]":
@@ -34,9 +41,7 @@ class ShotCalls:
 
         A missing value is NaN, or masked in a column of integers.
         """
-        answer = self._transport.request(
-            _path("frames", epochs, first_frame=first_frame, end_frame=end_frame)
-        )
+        answer = self._request(_path("frames", epochs, first_frame=first_frame, end_frame=end_frame))
         if answer.status != 200:
             raise refusal(answer)
         return _table_of(list(_pieces_in(memoryview(answer.body))))
@@ -50,7 +55,7 @@ class ShotCalls:
         """
         path, began_s = _path("map", epochs, x=x, y=y, x_bins=x_bins, y_bins=y_bins), time.monotonic()
         while True:
-            found = decoded(self._transport.request(path), ShotMap)
+            found = decoded(self._request(path), ShotMap)
             if found.age_s is not None and found.age_s <= time.monotonic() - began_s:
                 return found
 
@@ -79,7 +84,7 @@ class ShotCalls:
                 )
             except TypeError as error:
                 raise InputError(f"Values must be numbers. {error}") from None
-            decoded(self._transport.request("/api/v1/values", encoded), ValuesSaved)
+            decoded(self._request("/api/v1/values", encoded), ValuesSaved)
 
 
 def _plain(number: Any) -> Any:
