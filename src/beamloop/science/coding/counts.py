@@ -71,6 +71,7 @@ class Band(NamedTuple):
     )
     large: Array  # float32: the count, wherever the code is `LARGE_CODE`.
     unsure_at: Array  # Room for the vectors of one chunk that need the exact constants.
+    is_unsure: Array  # The same, as a byte for each vector.
 
 
 class Hidden(NamedTuple):
@@ -96,9 +97,8 @@ def new_hidden(n_pixels: int) -> Hidden:
 
 def new_band(n_pixels: int) -> Band:
     room = (n_pixels + WORDS,)
-    return Band(
-        aligned_zeros(room, np.int16), aligned_zeros(room, np.float32), np.empty(_CHUNK // WORDS, np.int64)
-    )
+    vectors = np.empty(_CHUNK // WORDS, np.int64), np.zeros(_CHUNK // WORDS, np.uint8)
+    return Band(aligned_zeros(room, np.int16), aligned_zeros(room, np.float32), *vectors)
 
 
 @step()
@@ -134,16 +134,23 @@ def count_photons(
     usual = conversion.factor == 1 and not len(conversion.drift.by_module)
     rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
     narrowed_until = n_pixels & -WORDS if usual and _are_counts(frame, conversion, rough) else 0
-    codes, large, unsure_at = band
+    codes, large, unsure_at, is_unsure = band
     bounds = lowest, span, (most + 1) * one - 1, 2 * doubt
     for first in range(start, stop, _CHUNK):
         end, moved = min(first + _CHUNK, stop), bring(frame.planes, first, _CHUNK) - first
         rough_end = max(min(end, rough_until), first)
         words = frame.words[first + moved : rough_end + moved]
-        n_unsure = _count_roughly(words, rough, first, bounds, lift, codes[first - start :], unsure_at)
-        for pixel in unsure_at[:n_unsure]:
-            prefetch_constants(conversion, pixel)
-            prefetch_constants(conversion, pixel + WIDTH)
+        _count_roughly(words, rough, first, bounds, lift, codes[first - start :], is_unsure)
+        n_unsure = 0
+        for vector in range(0, len(words) // WORDS, WORDS):
+            unsure = (
+                bits(load_words(is_unsure, vector) != 0) & (1 << min(len(words) // WORDS - vector, WORDS)) - 1
+            )
+            while unsure:
+                pixel, unsure = first + (vector + lowest_bit(unsure)) * WORDS, unsure & unsure - 1
+                prefetch_constants(conversion, pixel)
+                prefetch_constants(conversion, pixel + WIDTH)
+                unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
         if first < narrowed_until:
             rough_end = min(end, narrowed_until)
             n_unsure = _narrow(frame.wide[first + moved :], conversion, rough, start, first, rough_end, band)
@@ -166,15 +173,15 @@ def _count_roughly(
     bounds: tuple[int, int, int, int],
     lift: int,
     codes: Array,
-    unsure_at: Array,
-) -> int:
-    """Fill in the codes of these words, which start at pixel `first`. Returns how many vectors it lists as unsure.
+    is_unsure: Array,
+) -> None:
+    """Fill in the codes of these words, which start at pixel `first`. For each vector, say if it `is_unsure`.
 
     `bounds` are the lowest word, the span of words, the most photons and the least fraction that are sure.
     """
     lowest, span = filled_words(bounds[0]), filled_words(bounds[1])
     most, least = filled_words(bounds[2]), filled_words(bounds[3])
-    pedestals, gains, n_unsure = rough.pedestal[first:], rough.gain[first:], 0
+    pedestals, gains = rough.pedestal[first:], rough.gain[first:]
     origin, step = int(rough.pedestal_origin) - bounds[0], int(rough.pedestal_step)
     scale = 1 << max(rough.shift, 0)
     for place in range(0, len(words), WORDS):
@@ -187,9 +194,8 @@ def _count_roughly(
         )
         masked = pedestal == 0
         store(codes, place, where(masked, MASKED_CODE, photons >> FRACTION_BITS))
-        unsure_at[np.uint64(n_unsure)] = first + place
-        n_unsure += any_set(without(unsure, ones_where(masked)) | ones_where(gain == 0))
-    return n_unsure
+        unsure = without(unsure, ones_where(masked)) | ones_where(gain == 0)
+        is_unsure[np.uint64(place) // np.uint64(WORDS)] = any_set(unsure)
 
 
 @step(forceinline=True)

@@ -117,29 +117,20 @@ def put_symbols(
 ) -> int:
     """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
     frequencies, starts = load_words(entries, _FREQUENCY), load_words(entries, _START)
-    tables = frequencies, starts, 1 / larger(load(entries, _FREQUENCY), 1)
-    for place in range(0, TILE, 2 * SIDE):
+    reciprocals = 1 / larger(load(entries, _FREQUENCY), 1)
+    for place in range(0, TILE, SIDE):
         prefetch(upcoming[0], pixel + place)
         prefetch(upcoming[1], pixel + place)
-        at = _put_row(load_words(symbols, place), tables, states, place % STATES, data, at)
-        prefetch(upcoming[0], pixel + place + SIDE)
         prefetch(upcoming[2], pixel + place)
-        at = _put_row(load_words(symbols, place + SIDE), tables, states, place % STATES + SIDE, data, at)
-    return at
-
-
-@step(forceinline=True)
-def _put_row(
-    symbol: Lanes, tables: tuple[Lanes, Lanes, Lanes], states: Array, place: int, data: Array, at: int
-) -> int:
-    frequency, start = among_16_words(tables[0], symbol), among_16_words(tables[1], symbol)
-    high, low = load_words(states, STATES + place), load_words(states, place)
-    high, low, at = _drained(high, low, high >> 3 >= frequency, data, at)
-    high, quotient = nearest_quotient(high, low, frequency, symbol, tables[2])
-    rest, low = low - quotient * frequency, quotient << PRECISION
-    too_high = rest >> 15  # Then the quotient falls by one, which may borrow from the high half.
-    store(states, STATES + place, plus(high, where(low == 0, too_high, 0)))
-    store(states, place, plus(plus(low, start), plus(rest, too_high & frequency - TOTAL)))
+        symbol, state = load_words(symbols, place), place % STATES
+        frequency, start = among_16_words(frequencies, symbol), among_16_words(starts, symbol)
+        high, low = load_words(states, STATES + state), load_words(states, state)
+        high, low, at = _drained(high, low, high >> 3 >= frequency, data, at)
+        high, quotient = nearest_quotient(high, low, frequency, symbol, reciprocals)
+        rest, low = low - quotient * frequency, quotient << PRECISION
+        too_high = rest >> 15  # Then the quotient falls by one, which may borrow from the high half.
+        store(states, STATES + state, plus(high, where(low == 0, too_high, 0)))
+        store(states, state, plus(plus(low, start), plus(rest, too_high & frequency - TOTAL)))
     return at
 
 
