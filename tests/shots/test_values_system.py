@@ -88,7 +88,7 @@ def test_later_values_that_do_not_fit_are_refused_with_the_cause(rig, values, wo
 def test_files_hold_the_values_and_take_in_a_correction_and_a_replay_keeps_them(rig):
     out, hits = rig.folder / "export", FRAMES[IN_PATCH]
     rig.run("export", "--format", "nxmx")
-    rig.client.add_values({"frame": hits[:2], "code": [2**40, None]}, run=rig.series.run)
+    rig.client.add_values({"frame": hits[:2], "code": (np.int64(2**40), None)}, run=rig.series.run)
     rig.client.add_values({"pulse_id": WITH_FRAMES["pulse_id"][hits[1:2]], "delay_ps": [-1.5]})
     rig.run("export")
     expected = {name: it[hits] for name, it in (WITH_FRAMES | {"delay_ps": DELAY_PS}).items()}

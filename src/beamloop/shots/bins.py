@@ -9,7 +9,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import Table
 
 MOST_BINS = 1000
-_SAMPLE = 20_000
+_CLEAR_FACTOR = 3  # The gaps between positions are at least so many times as wide as those within one.
 
 
 class Bins(NamedTuple):
@@ -41,17 +41,38 @@ def parse_bins(text: str) -> int | Bins:
 
 
 def bins_over(numbers: Table, most: int) -> Bins:
-    """A bin for each distinct one of these finite numbers if there are at most so many. Otherwise equal bins."""
-    distinct = np.unique(numbers[:: 1 + len(numbers) // _SAMPLE])
-    if len(distinct) <= most and len(distinct := np.unique(numbers)) <= most:
-        if len(distinct) < 2:
-            return Bins(distinct, np.append(distinct, distinct) if len(distinct) else np.array([np.nan]))
-        halves = np.diff(distinct / 2)
-        return Bins(
-            distinct, np.r_[distinct[0] - halves[0], distinct[:-1] + halves, distinct[-1] + halves[-1]]
-        )
-    edges = np.linspace(numbers.min() / 2, numbers.max() / 2, most + 1) * 2
-    return Bins(edges[:-1] / 2 + edges[1:] / 2, edges)
+    """For finite numbers: a bin for each position if there are at most so many, and otherwise equal bins."""
+    distinct = np.unique(numbers)
+    if len(distinct) < 2:
+        return Bins(distinct, np.append(distinct, distinct) if len(distinct) else np.array([np.nan]))
+    if (firsts := np.arange(len(distinct)) if len(distinct) <= most else _positions(distinct, most)) is None:
+        edges = np.linspace(distinct[0] / 2, distinct[-1] / 2, most + 1) * 2
+        return Bins(edges[:-1] / 2 + edges[1:] / 2, edges)
+    centres = distinct[firsts] / 2 + distinct[np.append(firsts[1:], len(distinct)) - 1] / 2
+    halves = np.diff(centres / 2)
+    return Bins(centres, np.r_[centres[0] - halves[0], centres[:-1] + halves, centres[-1] + halves[-1]])
+
+
+def _positions(rising: Table, most: int) -> Table | None:
+    """Where each group begins, if measured numbers scatter about a few positions, as those of a chip's wells do.
+
+    No group may be as wide as any gap between two. Of the divisions that pass, it takes the finest.
+    """
+    gaps = np.diff(rising / 2)
+    widest = np.argpartition(gaps, -most)[-most:]
+    widest = widest[np.argsort(-gaps[widest])]
+    for count in np.flatnonzero(gaps[widest[:-1]] > _CLEAR_FACTOR * gaps[widest[1:]])[::-1] + 1:
+        ends = np.sort(widest[:count]) + 1
+        firsts = np.append(0, ends)
+        widths = rising[np.append(ends, len(rising)) - 1] / 2 - rising[firsts] / 2
+        # A few stray numbers beside a broad spread are no positions.
+        sizes = np.diff(np.append(firsts, len(rising)))
+        if (
+            widths.max() < gaps[widest[count - 1]]
+            and np.sort(sizes)[count // 2] * _CLEAR_FACTOR >= sizes.max()
+        ):
+            return firsts
+    return None
 
 
 def _between(edges: Table) -> Bins:

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
 from urllib.parse import urlencode
@@ -65,9 +65,7 @@ class ShotCalls:
         `values` are columns of one length, such as a DataFrame's. One of them says which shots they belong to:
         `frame`, which needs the `run`, or else `pulse_id`. None and NaN leave a value as it is.
         """
-        import numpy as np
-
-        columns = {name: np.ma.atleast_1d(values[name]).tolist() for name in values}
+        columns = {name: _listed(values[name]) for name in values}
         if (by := "frame" if "frame" in columns else "pulse_id") not in columns:
             raise InputError(
                 "One column must be `frame` or `pulse_id`, to say which shots the values belong to."
@@ -87,8 +85,16 @@ class ShotCalls:
             decoded(self._request("/api/v1/values", encoded), ValuesSaved)
 
 
+def _listed(column: Any) -> list[Any]:
+    """A column's own `tolist` keeps large integers whole beside gaps, which an array of floats would not."""
+    plain = column.tolist() if hasattr(column, "tolist") else column
+    return [*plain] if isinstance(plain, Iterable) else [plain]
+
+
 def _plain(number: Any) -> Any:
-    """For NumPy's numbers in a list that also holds None."""
+    """For NumPy's numbers in a list, and for the gaps of pandas."""
+    if repr(number) == "<NA>":
+        return None
     if not hasattr(number, "item"):
         raise TypeError(f"One is {number!r}.")
     return number.item()
