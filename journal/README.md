@@ -170,6 +170,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Files
 
+- [Each shot's own values: maps, time series, and parts during the shift](shot-values.md)
 - [Reading slsReceiver's files port by port](slsreceiver-files.md)
 - [Reading files as facilities write them](facility-files.md)
 - [Fields of a file that change its photons or its mask](file-fields.md)
