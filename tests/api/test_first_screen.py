@@ -66,6 +66,7 @@ def test_a_past_event_is_kept_apart_until_it_is_acknowledged(beamline, client, p
     page.goto(beamline.urls[0])
     expect(page.locator("#title")).to_have_text("First setting")
     expect(page.locator("#now-wrong [data-code=disk_fault]")).to_contain_text("ledger0: disk: nearly full")
+    expect(page.locator("#nodes")).to_contain_text("✓ ledger0")
     beamline.shown = {"epoch": 0, "warnings": ("ice: Much.",)}
     expect(page.locator("#now-wrong [data-code=ice]")).to_contain_text("What to do: Check the nozzle")
     beamline.shown = {"epoch": 0}

@@ -128,7 +128,7 @@ def test_the_tutorial_runs_on_the_demo(tmp_path, monkeypatch):
         monkeypatch.chdir(practice)
         monkeypatch.setenv("BEAMLOOP_URL", f"http://{address}")
         run_page("tutorial", {})
-    assert (practice / "home/report.html").exists()
+    assert "Set jet_um to 12." in (practice / "home/report.html").read_text()
 
 
 @pytest.fixture(scope="module")

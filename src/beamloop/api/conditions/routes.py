@@ -6,8 +6,10 @@ from fastapi import Request, Response
 
 from beamloop.api.conditions.documents import Acknowledgement, Situation
 from beamloop.api.conditions.watcher import Watcher
+from beamloop.api.documents import NodeReport
 from beamloop.api.guard import decoded_body
 from beamloop.api.schema import Routes, as_json
+from beamloop.api.workers import summarised
 
 log = logging.getLogger(__name__)
 
@@ -17,6 +19,12 @@ def add_condition_routes(routes: Routes, watcher: Watcher) -> None:
     async def conditions() -> Response:
         """What is wrong now, whether data are at risk, and past events. It answers also while results do not."""
         return as_json(await watcher.situation())
+
+    @routes.get("/conditions/nodes", list[NodeReport])
+    async def nodes() -> Response:
+        """The nodes' health that the conditions rest on. Unlike /nodes, it never waits for a silent node."""
+        await watcher.situation()
+        return as_json(summarised(watcher.nodes))
 
     @routes.post("/conditions/acknowledge", Acknowledgement, {200: Situation})
     async def acknowledge(request: Request) -> Response:

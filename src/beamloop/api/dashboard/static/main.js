@@ -141,7 +141,7 @@ async function refreshStrips() {
 }
 
 async function refreshNodes() {
-  const nodes = await get("nodes").catch(() => null);
+  const nodes = await get("conditions/nodes").catch(() => null);
   document.body.classList.toggle("disconnected", !nodes);
   if (nodes) showNodes(nodes);
 }
