@@ -173,6 +173,7 @@ class LoadReduction(Message, frozen=True):
     reduction: Reduction
     use: bool
     keeps_files: bool = False  # Only thresholds change, so the geometry, mask and calibration in force stay.
+    rate_hz: float | None = None  # With `use`: the detector's measured rate, unless it is the cluster file's.
 
 
 class ReductionLoading(Message, frozen=True, omit_defaults=True):
@@ -302,7 +303,7 @@ class Reducers:
             )
         return digest
 
-    async def survey(self, reduction: Reduction) -> Counter[int] | None:
+    async def survey(self, reduction: Reduction, rate_hz: float | None = None) -> Counter[int] | None:
         """Tell the nodes what is in force, and count the digests of their files. None while they may be starting."""
 
         async def ask(name: str) -> None:
@@ -315,7 +316,7 @@ class Reducers:
             except BeamloopError:
                 pass
 
-        request, answers = LoadReduction(reduction, use=True), dict[str, ReductionLoading]()
+        request, answers = LoadReduction(reduction, use=True, rate_hz=rate_hz), dict[str, ReductionLoading]()
         await asyncio.gather(*(ask(name) for name in self._callers if name not in self._silent))
         self._surveyed, self._answered = self._surveyed | answers, {*answers}
         self.rival_generation = max(

@@ -65,6 +65,11 @@ class Mover:
             asyncio.Event()
         )  # The edge nodes know what is in force, and have said what their files give.
 
+    @property
+    def _measured_hz(self) -> float | None:
+        """Lanes that are overloaded choose their frames by it."""
+        return self._sequencer.timeline.dating.rate.measured_hz
+
     def wake(self) -> None:
         self._look.set()
         if self._sequencer.energy.due_ev is not None:
@@ -102,7 +107,7 @@ class Mover:
                 self._place_reduction()
                 await self._follow_energy(reducers)
                 known, retuning = head.reduction, head.retuning
-                on_file = await reducers.survey(reduction.NO_NEWS if retuning else known)
+                on_file = await reducers.survey(reduction.NO_NEWS if retuning else known, self._measured_hz)
                 self._sequencer.surveyed = reducers.surveyed(head.reduction.digest)
                 if retuning or head.retuning:
                     self._retuned_at = self._host.now()
@@ -139,7 +144,7 @@ class Mover:
             )
         committed = head.reduction
         await self._committer.flush()
-        await reducers.survey(committed)
+        await reducers.survey(committed, self._measured_hz)
         if reducers.untold():  # The transition goes on, and they are told again.
             await asyncio.sleep(RETRY_S)
         else:
@@ -297,7 +302,7 @@ class Mover:
                 await self._committer.flush()
                 await self._end_epoch(patient=True)
                 self._place_reduction()
-                await reducers.survey(head.reduction)
+                await reducers.survey(head.reduction, self._measured_hz)
                 if untold := reducers.untold():  # The transition goes on, and they are told again.
                     raise Unreachable(f"{', '.join(untold)} have not heard of the change.")
 
