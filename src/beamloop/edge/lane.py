@@ -518,7 +518,8 @@ class Lane:
         self._outbox.hear(channel, answers.credit, now)
         self._members.learn(answers.members)
         self._near_misses.hear(channel.node, answers, now)
-        if answers.rate_hz:
+        # Nodes hear of a measured rate one after the other, so the lane heeds only one.
+        if answers.rate_hz and all(other.node >= channel.node for other in self._connections):
             self._held.raw.set_pace(answers.rate_hz, answers.pattern_frames)
         self._losses.trouble = answers.trouble or ("" if answers.saved else self._losses.trouble)
         self._reducer.told_ring = answers.ring or self._reducer.told_ring

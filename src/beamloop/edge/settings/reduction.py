@@ -64,6 +64,7 @@ class LiveReducer:
         self.in_force = InForce(host, cluster, self._switch)
         self.generation = 0  # A later call of `reduce` knows at least the settings of this generation.
         self.room_for_near_misses = True  # The node says so.
+        self.rate_hz = self._declared_hz = cluster.detector.rate_hz  # The detector's, as the agent last said.
         self._host, self._files = host, files
         self._agent_heard_at = -math.inf if cluster.nodes("agent") else math.inf
         self._turn_told_within_s = cluster.instrument.readback_lag_s + TURN_TOLD_WITHIN_S
@@ -168,6 +169,7 @@ class LiveReducer:
                     return ReductionLoading(
                         (await self._load_ahead(wanted, keeps_files=request.keeps_files)).digest
                     )
+                self.rate_hz = request.rate_hz or self._declared_hz
                 self.in_force.hear(wanted)
                 await self.followers.followed()
         return self._report(wanted) if request.use else ReductionLoading(None)
