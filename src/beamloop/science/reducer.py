@@ -151,6 +151,7 @@ class Reducer:
         unmasked = self._converter.unmasked(frames, raw, frames.dtype)
         self._compressor().compress(raw, conversion, rows, drifts, np.zeros(1, np.int64), unmasked)
         self._judge(0, found[:0], raw, conversion, rows[:0])
+        self._finder.pedestal_tracker.warm_up(frames[0])
         self._hot_pixels.warm_up(found, raw, conversion)
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
         _seal(rows, np.zeros(0, PEAK))

@@ -175,7 +175,8 @@ class PeakFinder:
             done, n_found = _find(
                 frames, done, *tables, self._sigmas, measures, searches, work, rows, drifts, lights
             )
-            parts.append(work.found[:n_found].copy())
+            # numpy's own copy of records would give up the GIL.
+            parts.append(np.frombuffer(bytearray(work.found[:n_found].view(np.uint8)), FOUND))
         return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts, lights
 
 

@@ -16,9 +16,10 @@ from typing import Any
 
 import numpy as np
 
+from beamloop.science.compile.jit import kernel
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, sample_conversion
 from beamloop.science.reduction.peaks.plan import Plan, code_starts
-from beamloop.science.reduction.photons import Array, Conversion, Converter
+from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, as_raw, frame_of
 from beamloop.science.reduction.quantised_calibration import rough_constants
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
@@ -35,7 +36,7 @@ _LEAST_DRIFTED_SHARE, _LEAST_DRIFTED_PAIRS = 0.005, 3
 _FULL_SHARE, _NO_SHARE = 0.3, 0.15
 _SMOOTHED_PIXELS = 15
 _LEAST_RETURNS = 3  # Under the spot of a crystal that stays in the beam, the lowest value seldom recurs.
-_CACHED_PIXELS = 1 << 17
+_ALL = np.empty(0, np.int64)
 _SURE_ERRORS = 3.0  # A majority of so many standard errors is no chance.
 
 
@@ -47,23 +48,29 @@ class LowestLevels:
         self.returns = np.zeros(size, np.uint8)
         self.n_frames = 0
 
-    def add(self, raw: Array, conversion: Conversion, pixels: Array | slice) -> None:
-        """Take in these `pixels` of a flattened frame."""
-        raw, pedestal, scale = raw[pixels], conversion.pedestal[0, pixels], conversion.scale[0, pixels]
-        for first in range(0, len(raw), _CACHED_PIXELS):
-            part = slice(first, first + _CACHED_PIXELS)
-            photons = (raw[part].astype(np.float32) - pedestal[part]) * scale[part]
-            # Flags, later gain stages and masked pixels say nothing, nor do values that no drift explains.
-            known = (raw[part] >= conversion.lowest) & (raw[part] <= conversion.highest)
-            known &= abs(photons) < MOST_DRIFT
-            lowest, returns = self.photons[part], self.returns[part]
-            lower = known & (photons < lowest - _SAME_PHOTONS)
-            np.copyto(lowest, photons, where=lower)
-            same = known & (abs(photons - lowest) <= _SAME_PHOTONS)
-            returns *= ~lower
-            returns += same
-            lowest += np.where(same, (photons - lowest) / returns.clip(1), 0)
+    def add(self, image: Array, conversion: Conversion, pixels: Array = _ALL) -> None:
+        """Take in these `pixels` of a frame, by their flat numbers."""
+        _add(as_raw(image[np.newaxis]), conversion, pixels, self.photons, self.returns)
         self.n_frames += 1
+
+
+@kernel(_nrt=False)
+def _add(frames: Raw, conversion: Conversion, pixels: Array, lowest: Array, returns: Array) -> None:
+    frame = frame_of(frames, 0)
+    for place in range(len(lowest)):
+        pixel = pixels[place] if len(pixels) else place
+        if len(frame.words):
+            raw = np.float32(frame.words[pixel])
+        else:
+            raw = np.float32(frame.wide[pixel]) if len(frame.wide) else frame.real[pixel]
+        photons = (raw - conversion.pedestal[0, pixel]) * conversion.scale[0, pixel]
+        # Flags, later gain stages and masked pixels say nothing, nor do values that no drift explains.
+        if conversion.lowest <= raw <= conversion.highest and abs(photons) < MOST_DRIFT:
+            if photons < lowest[place] - _SAME_PHOTONS:
+                lowest[place], returns[place] = photons, 0
+            if abs(photons - lowest[place]) <= _SAME_PHOTONS:
+                returns[place] += 1
+                lowest[place] += (photons - lowest[place]) / np.float32(returns[place])
 
 
 class Correction:
@@ -119,6 +126,10 @@ class PedestalTracker:
         self._last_frame, self._n_looks = 0, 0
         self._busy = threading.Lock()
 
+    def warm_up(self, image: Array) -> None:
+        """Load the kernel. It learns nothing."""
+        LowestLevels(0).add(image, self._converter.conversion(image.dtype))
+
     def alarms(self) -> list[str]:
         if (correction := self.correction) is None:
             return []
@@ -146,10 +157,10 @@ class PedestalTracker:
     def _look(self, image: Array) -> None:
         plain, correction = self._converter.conversion(image.dtype), self.correction
         if self._measures_all:
-            self._levels.add(image.ravel(), plain, slice(None))
+            self._levels.add(image, plain)
         else:
             in_force = correction.conversions(image.dtype)[0] if correction else plain
-            self._levels.add(image.ravel(), in_force, self._watched)
+            self._levels.add(image, in_force, self._watched)
         if self._levels.n_frames < LOOKS_A_MEASUREMENT:
             return
         if self._measures_all:
