@@ -11,9 +11,9 @@ from tests.ledger.hutch import READER, frame_records, is_hit
 from tests.ledger.test_join import epoch, mark, take
 
 
-def entries_with(frames, captured=900):
+def entries_with(frames, captured=900, **fields):
     join = EpochJoin(Grid.at(1000), READER)
-    join.apply_map([epoch(0, 0)], mark(captured))
+    join.apply_map([epoch(0, 0, **fields)], mark(captured))
     take(join, frame_records(frames))
     return join, join.entries_by_epoch[0]
 
@@ -22,6 +22,12 @@ def entries_with(frames, captured=900):
 def test_most_of_fifty_milliseconds_count_wherever_the_slices_begin(first):
     assert entries_with(np.arange(first, first + 26))[1].full_until == first + 26
     assert entries_with(np.arange(first, first + 25))[1].full_until == 0
+
+
+@pytest.mark.parametrize(("rate_hz", "needed"), [(200, 6), (5000, 26)])
+def test_the_fifty_milliseconds_are_those_of_a_detector_that_is_slower_than_declared(rate_hz, needed):
+    assert entries_with(np.arange(300, 300 + needed), rate_hz=rate_hz)[1].full_until == 300 + needed
+    assert entries_with(np.arange(300, 299 + needed), rate_hz=rate_hz)[1].full_until == 0
 
 
 def test_a_trickle_of_newer_frames_does_not_make_a_result_fresh():

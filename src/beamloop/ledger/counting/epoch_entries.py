@@ -523,13 +523,17 @@ class EpochEntries:
         return min(self.grid.slice_frames, self.epoch.first_frame + self.captured) // 2 + 1
 
     def _find_full_run(self, first_frame: int, page: Table, last_written: int) -> None:
-        """Lanes that shed do not know where slices begin, so the run may begin anywhere in the page."""
-        size = self.grid.slice_frames
+        """Lanes that shed do not know where slices begin, so the run may begin anywhere in the page.
+
+        A detector that is slower than the cluster file says takes fewer frames than a slice in that time.
+        """
+        size = min(self.grid.slice_frames, Grid.at(self.rate_hz).slice_frames)
         captured = self.epoch.first_frame + self.captured - first_frame
         start = max(self.full_until - first_frame - size, 0)
-        included = page["marks"][start : min((last_written + 2) * size, captured)] & Mark.INCLUDED.value != 0
+        stop = min((last_written + 2) * self.grid.slice_frames, captured)
+        included = page["marks"][start:stop] & Mark.INCLUDED.value != 0
         places = start + np.flatnonzero(included)
-        most = self._most_of_a_slice
+        most = min(size // 2 + 1, self._most_of_a_slice)
         ends = places[most - 1 :]
         if len(full := ends[ends - places[: len(ends)] < size]):
             self.full_until = max(self.full_until, first_frame + int(full[-1]) + 1)
