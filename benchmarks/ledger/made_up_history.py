@@ -18,12 +18,15 @@ from beamloop.ledger.counting.expiry_record import own_records
 from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.ledger.recovery.checkpointer import _Manifest
+from beamloop.ledger.upkeep.loss_rescan import of_kind
+from beamloop.model.records import Kind
 from beamloop.model.results import Verdict
 from beamloop.net.database import Database, sealed
 from beamloop.net.disk import FolderDisk
 from beamloop.net.epoch_store import _HEADER, BLOCK_ROWS, CHUNK_BYTES, FILE_NAME, _Header
 from beamloop.storage.batchset import BatchSet
 from beamloop.verdicts.shift.shift_evidence import _COUNTERS, Span
+from benchmarks.ledger.made_up_agent import patiently
 
 FIRST, PERIOD = BLOCK_ROWS, 5 * BLOCK_ROWS  # These epochs of the young experiment are repeated.
 STEP = 3200  # An age is a multiple of this: whole periods, blocks and pages.
@@ -52,22 +55,22 @@ class History:
             if not (name == "results" or "blocks of" in name or _SMALL.search(name))
         ]
 
-    async def write(self, ledger_folder, save_records):
-        counted, rows = BatchSet(), np.zeros(self._age, result_log._ROW)
+    async def write(self, ledger_folder, log):
+        rows = np.zeros(self._age, result_log._ROW)
         with closing(Database(FolderDisk(ledger_folder), FILE_NAME)) as database:
             for first in range(0, self._age, PERIOD):
                 numbers = range(first, first + PERIOD)
                 results = [self._published(number, rows) for number in numbers]
                 for part in range(0, PERIOD, BLOCK_ROWS // 2):
-                    counted.add(
-                        await save_records(_record_of(results[part : part + BLOCK_ROWS // 2], numbers.stop))
-                    )
+                    some = results[part : part + BLOCK_ROWS // 2]
+                    await patiently(log.save, _record_of(some, numbers.stop))
                 database.add(
                     sealed("results", n, encode([its])) for n, its in zip(numbers, results, strict=True)
                 )
                 database.add(row for number in numbers for row in self._rows_of(number))
                 database.commit()
-            end = Place(1, self._agent.first_frame(self._age))
+            held = BatchSet.union(each.batches for each in (await log.holdings(10)).values())
+            counted, end = of_kind(held, Kind.CONTROL_LOG), Place(1, self._agent.first_frame(self._age))
             manifest = _Manifest(Progress(counted, end, pixels_expired=end), int(rows["included"].sum()))
             database.add([*self._other_rows(rows), sealed("manifest", 0, encode(manifest))])
             database.commit()

@@ -13,12 +13,10 @@ goes on in real time, with its moves, and is measured. With `--past`, so many ep
 import argparse
 import asyncio
 import json
-import math
 import secrets
 import sys
 import time
 from contextlib import aclosing, closing, suppress
-from functools import partial
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -28,13 +26,15 @@ import uvloop
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.detector import RECORDS_KEPT_S, DetectorConfig
+from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
+from beamloop.config.members import NEWEST_FORMAT, MemberList
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
 from beamloop.control.log.forgotten import FILE_NAME
+from beamloop.control.members.protocol import MembersTold, TellMembers
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
 from beamloop.deploy.joining import STAMP_SUFFIX
@@ -45,7 +45,7 @@ from beamloop.ledger.publishing import published
 from beamloop.model.commands import Command
 from beamloop.model.results import Result
 from beamloop.net.access import folder_of, host_in
-from beamloop.net.calls import Router
+from beamloop.net.calls import Caller, Router
 from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.client import LogClient
 from benchmarks.ledger.ledger_rig import CELL, Truth, cpu_s, memory_mb, until
@@ -146,7 +146,6 @@ class Bench:
         await until(lambda: self._map.current and self._map.current.kind == "steady", 900)
         await self._move(FIRST_COMMAND)
         await until(lambda: self._map.current.kind == "steady" and self._map.current.setting["jet_um"])
-        await asyncio.sleep(3)  # Until the edge nodes have heard of the stored format.
         following.cancel()
         await self._kill("agent")
         await self._agent.take_over(self._host, self._cluster.nodes("edge"))
@@ -162,19 +161,26 @@ class Bench:
         for stamp in folder_of(self._cluster, "store0").glob(f"*{STAMP_SUFFIX}"):
             (folder / stamp.name).touch()
         history = History(folder_of(young, "ledger0"), self._agent, self._options.past)
-        await history.write(folder, partial(patiently, self._log.save))
         await self._agent.move_to(self._options.past)
+        await history.write(folder, self._log)
         print(f"wrote {self._options.past} epochs in {time.monotonic() - began:.0f} s", flush=True)
 
     async def _hurry_to(self, age):
-        agent, ended_at = self._agent, math.inf
-        while time.monotonic() < ended_at + RECORDS_KEPT_S + 10:  # Until the pixels have expired.
+        """Returns once the ledger has put the old epochs away."""
+        agent, ledger, is_told = self._agent, self._cluster.nodes("ledger")[0], False
+        while True:
+            health = await self._supervisor.health(ledger)
+            if health and not is_told:
+                with suppress(BeamloopError), closing(Caller(self._host, ledger.address)) as caller:
+                    is_told = await caller.call(
+                        TellMembers(MemberList(stored_format=NEWEST_FORMAT)), MembersTold, timeout_s=1
+                    )
             ahead = (self.watcher.final or self._options.past) + AHEAD_EPOCHS
             if agent.current < (end := min(agent.current + EPOCHS_A_STEP, age)) <= ahead:
                 await self._save(agent.first_frame(agent.current), agent.first_frame(end))
                 await agent.move_to(end)
-            elif (self.watcher.final or 0) >= age:
-                ended_at = min(ended_at, time.monotonic())
+            elif (self.watcher.final or 0) >= age and health and health.gauges["epochs_in_memory"] < 600:
+                return
             await agent.beat()
             await asyncio.sleep(0.05)
 

@@ -18,6 +18,10 @@ from beamloop.model.insights import Summary
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
 
+_COUNTS = np.dtype(
+    [("refined", "<u4"), ("indexed", "<u4"), ("with_pixels", "<u4"), ("shed", "<f4"), ("recoverable", "<f4")]
+)
+
 
 def summary_of(
     epoch_entries: EpochEntries,
@@ -57,9 +61,8 @@ def data_set_so_far(
 
 def indexed_and_expected(numbers: Table, judge: Judge) -> tuple[int, float]:
     """The indexed frames with saved pixels of these epochs now, and once the shed hits have been indexed too."""
-    refined, indexed, with_pixels, shed, recoverable = (
-        judge.columns.of(_counts, (float, 5)).take(numbers, 0).T
-    )
+    counts = judge.columns.of(_counts, _COUNTS).take(numbers)
+    refined, indexed, with_pixels, shed, recoverable = (counts[name] for name in _COUNTS.names or ())
     tried, good = refined.copy(), indexed.copy()
     # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
     if judge.hutch and len(few := np.flatnonzero((shed != 0) & (refined < ENOUGH_HITS))):
@@ -84,7 +87,8 @@ def _counts(epoch_entries: EpochEntries) -> tuple[float, ...]:
         unchecked = (totals["to_recheck"] - totals["rechecked"]) * saved_share
         recoverable = unchecked * totals["recovered_refined"] / totals["rechecked"]
     with_pixels = mergeable(epoch_entries) if is_current else round(indexed * saved_share)
-    return refined, indexed, with_pixels, (totals["hits"] - refined) * saved_share, recoverable
+    whole = (min(count, 2**32 - 1) for count in (refined, indexed, with_pixels))
+    return *whole, (totals["hits"] - refined) * saved_share, recoverable
 
 
 def beam_time_needed_s(epoch_entries: EpochEntries, judge: Judge, more_indexed: float) -> Interval | None:
