@@ -95,6 +95,11 @@ def tune_for(role: str) -> None:
         compiled.load()
     if role == "edge":  # Its lanes' reducers may fill every core, and all of them wait for its answers.
         run_ahead()
+    if role in (
+        "agent",
+        "store",
+    ):  # They do little, and neither Stop nor a boundary may wait behind the edge's pixels.
+        run_ahead()
     if role == "worker":
         os.nice(max(WORKER_NICENESS - os.nice(0), 0))
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.
