@@ -125,7 +125,7 @@ class _Save:
 
 class Edge:
     def __init__(self, host: Host, storage: Storage, live: LiveReducer, cluster: Cluster) -> None:
-        self._host, self._rate_hz = host, cluster.detector.rate_hz
+        self._host = host
         self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
         self._followers, self._recall, self._in_force = live.followers, live.recall, live.in_force
         self._live, self._ring = live, live.ring
@@ -389,7 +389,7 @@ class Edge:
                 generation_age_s=now - self._followers.generation_since,
                 agent_silent_s=self._live.agent_silent_s,
                 room_for_near_misses=self._live.room_for_near_misses,
-                rate_hz=self._rate_hz,
+                rate_hz=self._live.rate_hz,
                 credit=self._credits.credit_for(sender.account, now),
                 clock_s=now,
                 members=members,
