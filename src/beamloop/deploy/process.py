@@ -93,12 +93,8 @@ def tune_for(role: str) -> None:
         )  # A block of raw frames may pass any threshold.
         sys.setswitchinterval(_GIL_TURN_S)
         compiled.load()
-    if role == "edge":  # Its lanes' reducers may fill every core, and all of them wait for its answers.
-        run_ahead()
-    if role in (
-        "agent",
-        "store",
-    ):  # They do little, and neither Stop nor a boundary may wait behind the edge's pixels.
+    # Reducers may fill every core. They wait for the edge node's answers, and Stop must wait for neither.
+    if role in ("edge", "agent", "store"):
         run_ahead()
     if role == "worker":
         os.nice(max(WORKER_NICENESS - os.nice(0), 0))
