@@ -70,3 +70,6 @@ line back and ran the test. No test hid a loss of acknowledged frames or a wrong
 Tests of running nodes of release 0.5, of many checkpoint files and of the gateway's fetch went with their code. The rename had garbled some names of tests, which are mended.
 
 The audit had fallen behind the product in one check: it took near misses for sampled blanks, and so failed every plan with `--weak`. It now tells them apart, and checks that they are kept.
+
+The same model read the tests that changed after 65842466, as their authors named them. Those of the compiled sockets and disks, of the one log of results and of the list of conditions are as strict.
+One had a gap: it showed only that the disk had not given up direct writes. It now asks the kernel whether the file's pages are cached.

@@ -13,7 +13,13 @@
 | Reno, as now | 4.08 s, 2.18 s |
 | BBR, as before | 4.20 s, 2.66 s |
 
-The run with Reno on etcd also held one result for fresh 0.14 s too long. The run with BBR on etcd also showed 53 hits with two copies long before so many were acknowledged. Neither was traced.
+The run with Reno on etcd also held one result for fresh 0.14 s too long. The run with BBR on etcd also showed 53 hits with two copies long before so many were acknowledged. Both were traced later, and neither is a wrong answer:
+
+- **The late turn to stale is [N644](N644-client-turned-stale-late.md).** It came again, by 0.10 s, while the audit's process stalled three times in 0.1 s. The client handed the result over with its true age, and as stale.
+  In 1,200 tries beside one busy thread on full cores, the worst delay that the audit's record of stalls missed was 43 ms. The thread had waited 37 ms of those for a core.
+- **The two copies were real.** The check takes an acknowledgement to follow the second copy within 2 s. A further run polled the edge nodes' files every 0.1 s. Two of 3,210 hits lay on two nodes for 6.6 s
+  before their lane heard of it, which it did as a third node got them. None of 5,735 results was ahead of the files by more than one poll, and no acknowledgement by over 0.5 s.
+  The first run's record is gone, so its 53 hits are explained by likeness. The check is unchanged.
 
 A drill of four edge machines behind links of 160 Mbit/s, with a surge of five times that, missed four targets. Two such drills ran at once, on 16 quiet cores each:
 

@@ -63,3 +63,11 @@ def test_an_edge_node_runs_ahead_of_its_own_reducers():
     )
     node, reducer, policy = map(int, subprocess.check_output([sys.executable, "-c", script]).split())
     assert node <= reducer == max(os.nice(0), 0) and policy == os.SCHED_BATCH
+
+
+def test_the_agent_and_the_store_do_not_wait_behind_an_edge_node():
+    script = "import os; from beamloop.deploy.process import tune_for; tune_for(%r); print(os.nice(0))"
+    edge, agent, store = (
+        subprocess.check_output([sys.executable, "-c", script % it]) for it in ("edge", "agent", "store")
+    )
+    assert edge == agent == store
