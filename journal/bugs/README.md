@@ -447,7 +447,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N2122 | 3 | fixed |
 | N2123 | 3 | open |
 | [N2140](N2140-a-monitor-before-the-shutter.md) | 1 | fixed |
-| [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | open |
+| [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | fixed |
 | [N2161](N2161-read-only-credentials-stopped-a-machine.md) | 1 | fixed |
 | [N2162](N2162-an-edge-machine-with-a-new-disk-was-refused.md) | 2 | fixed |
 | [N2163](N2163-a-hard-link-makes-a-folder-look-copied.md) | 3 | open |
@@ -481,5 +481,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2581](N2581-a-fold-that-failed-during-a-question-was-passed-over.md) | 2 | fixed |
 | [N2582](N2582-each-connection-kept-its-call-numbers.md) | 3 | fixed |
 | [N2583](N2583-a-poll-without-news-got-an-error.md) | 3 | fixed |
+| [N2600](N2600-a-glimpse-mixed-late-frames-with-new-ones.md) | 2 | fixed |
 | [N2601](N2601-stranded-rows-were-saved-one-by-one.md) | 2 | fixed |
+| [N2602](N2602-the-audit-differed-from-an-epoch-that-had-reopened.md) | 3 | fixed |
+| [N2603](N2603-the-agent-waited-behind-edge-nodes.md) | 3 | fixed |
 | [N2660](N2660-moving-beside-a-late-stop.md) | 3 | fixed |
