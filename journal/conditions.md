@@ -49,6 +49,10 @@ A note could have been a key that the API writes. But the store is rebuilt from 
 So a note is a command that moves nothing. That also gives it an id against doubling, a sender and an order, and the same field says why a move was made.
 The logbook stores nothing of its own: it is the decided commands, the turns by hand and the past conditions, sorted by time.
 
+At first each question read every decision unless the newest 500 filled the answer. A tune's moves are one entry, so during a long tune they never did, and the page asks every 5 s.
+With 108,000 decisions that took 1.8 s of processor time, 0.55 s of it without a break, which would have made results stale (a busy machine).
+An API process now keeps the newest 1,000 entries, and unpacks old decisions only if it has missed some, one bucket at a time.
+
 ## Wrong guesses
 
 - The dead jet was at first judged only while results were fresh. On an overloaded machine they were stale for all of a 20 s drop-out, and the rule never fired.

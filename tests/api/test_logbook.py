@@ -13,6 +13,7 @@ import beamloop
 from beamloop.adapters.export.logbook import logbook_html, read_logbook
 from beamloop.adapters.snapshot import Snapshot
 from beamloop.api.agent_record import read_head
+from beamloop.api.logbook.commands import CommandEntries
 from beamloop.api.logbook.entries import of_turns_by_hand
 from beamloop.api.trials.trial_runner import TrialRunner
 from beamloop.control.agent import packing
@@ -30,13 +31,14 @@ MARKUP = "<img src=x> [/bold]\x1b[2J"
 def test_a_note_outlasts_packing_and_the_loss_of_the_store_and_is_text_in_the_report(monkeypatch):
     monkeypatch.setattr(packing, "RECENT", 4)
     monkeypatch.setattr(packing, "DECISIONS_A_PACKING", 2)
-    bench = Bench(lane=False, recorded=True)
+    bench, follower, absent = Bench(lane=False, recorded=True), CommandEntries(), CommandEntries()
 
     async def story():
         for _ in range(2):
             assert (await bench.send(id="n", note=MARKUP, by="ana")).status == "accepted"
         for step in range(10):
             await bench.change(step={"jet_um": 1.0}, note="drift" * (step == 0))
+            await follower.catch_up(bench.store, kept=5)
         await asyncio.sleep(12)
         assert await bench.store.scan("old-commands/")
         restart(bench, ["store0", "agent0", "agent1"], ["store0"])
@@ -44,6 +46,8 @@ def test_a_note_outlasts_packing_and_the_loss_of_the_store_and_is_text_in_the_re
         entries = await read_logbook(Snapshot(bench.world.host("export"), bench.cluster, bench.map, {}))
         note, first, *later = entries
         assert (note.kind, note.by, note.text, first.why, len(later)) == ("note", "ana", MARKUP, "drift", 9)
+        await absent.catch_up(bench.store, kept=100)
+        assert (absent.entries(), follower.entries()) == (entries, entries[-5:])
         assert note.unix_s <= first.unix_s < later[-1].unix_s
         assert "<img" not in (page := "".join(logbook_html(entries))) and "&lt;img" in page
 

@@ -7,8 +7,8 @@ from html import escape
 
 from beamloop.adapters.snapshot import Snapshot
 from beamloop.api.conditions.past import EVENT_PREFIX, events_among
-from beamloop.api.logbook.entries import Entry, in_order, of_commands, of_conditions, of_turns_by_hand
-from beamloop.api.logbook.stored import PREFIXES, decisions_among
+from beamloop.api.logbook.commands import PREFIXES, CommandEntries
+from beamloop.api.logbook.entries import Entry, in_order, of_conditions, of_turns_by_hand
 from beamloop.api.wording.wording import clock_time
 from beamloop.config.cluster import Node
 from beamloop.control.store import Store
@@ -27,9 +27,9 @@ async def read_logbook(snapshot: Snapshot) -> list[Entry] | None:
     if not scans and not snapshot.witnessed:
         return None
     entries = max(scans, key=lambda it: sum(map(len, it.values())), default={}) | dict(snapshot.witnessed)
-    commands = of_commands(await decisions_among(entries))
+    await (commands := CommandEntries()).take(entries)
     return in_order(
-        commands, of_turns_by_hand(snapshot.results.values()), of_conditions(events_among(entries))
+        commands.entries(), of_turns_by_hand(snapshot.results.values()), of_conditions(events_among(entries))
     )
 
 

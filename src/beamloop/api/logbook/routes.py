@@ -3,29 +3,29 @@
 import msgspec
 from fastapi import Response
 
-from beamloop.api.logbook.entries import Entry, in_order, of_commands, of_conditions, of_turns_by_hand
-from beamloop.api.logbook.stored import PREFIXES, decisions_among
+from beamloop.api.logbook.commands import PREFIXES, CommandEntries
+from beamloop.api.logbook.entries import Entry, in_order, of_conditions, of_turns_by_hand
 from beamloop.api.recent import Recent
 from beamloop.api.routes import Count
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
-from beamloop.control import steering
+
+ENTRIES_KEPT = 1000  # A question for more reads every decision.
 
 
 def add_logbook_routes(routes: Routes, services: Services) -> None:
-    recent = Recent()
+    recent, newest = Recent(), CommandEntries()
 
     async def encoded(last: int) -> bytes:
-        decisions = await decisions_among(await services.store.scan(steering.PREFIX))
-        commands = list(of_commands(decisions))
-        # Old decisions are packed, and are read only if the newest ones do not fill the answer.
-        if not 0 < last <= len(commands) and len(decisions) < max((it.number for it in decisions), default=0):
-            commands = list(of_commands(await decisions_among(await services.store.scan(*PREFIXES))))
+        if 0 < last <= ENTRIES_KEPT:
+            await (commands := newest).catch_up(services.store, ENTRIES_KEPT)
+        else:
+            await (commands := CommandEntries()).take(await services.store.scan(*PREFIXES))
         conditions = of_conditions(
-            services.watcher.past.events, (await services.watcher.situation()).conditions
+            services.watcher.past.events[-last:], (await services.watcher.situation()).conditions
         )
         by_hand = of_turns_by_hand(services.feed.recent.values())
-        return msgspec.json.encode(in_order(commands, by_hand, conditions)[-last:])
+        return msgspec.json.encode(in_order(commands.entries(), by_hand, conditions)[-last:])
 
     @routes.get("/logbook", list[Entry])
     async def logbook(last: Count = 50) -> Response:

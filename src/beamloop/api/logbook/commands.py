@@ -1,0 +1,106 @@
+"""The logbook's entries that come from the decided commands, as the control store holds them."""
+
+import asyncio
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from beamloop.api.logbook.entries import Entry
+from beamloop.api.wording.wording import clock_time, epochs_text, knob_value
+from beamloop.config.instrument import RELOAD
+from beamloop.control import steering
+from beamloop.control.epoch_pages import unpacked_lines
+from beamloop.control.store import Store
+from beamloop.control.unknown_fields import decode_stored
+from beamloop.model.commands import Decision
+from beamloop.model.trials import trial_behind, tune_behind
+
+PREFIXES = (steering.BUCKET_PREFIX, steering.PREFIX)
+
+
+@dataclass
+class _Trial:
+    first: Decision
+    last: Decision
+
+    def entry(self) -> Entry:
+        name = "tune" if tune_behind(self.first.command.id) else "trial"
+        text = f"Ran a {name}. Its last move, at {clock_time(self.last.unix_s)}, set {_targets(self.last)}."
+        return Entry(self.first.unix_s, "change", text, self.first.command.by)
+
+
+class CommandEntries:
+    """Decisions may come in any order, and again. A rejected one is left out, and a trial's moves share one entry."""
+
+    def __init__(self) -> None:
+        self._plain: dict[int, Entry] = {}  # By the decision's number.
+        self._trials: dict[str, _Trial] = {}
+        self._highest = 0
+        self._turn = asyncio.Lock()
+
+    def entries(self) -> list[Entry]:
+        found = self._plain | {trial.first.number: trial.entry() for trial in self._trials.values()}
+        return [found[number] for number in sorted(found)]
+
+    async def take(self, stored: Mapping[str, bytes]) -> None:
+        """Other tasks get their turn after each bucket, since there may be 100,000 decisions."""
+        for key, value in stored.items():
+            if key.startswith(steering.BUCKET_PREFIX):
+                for line in unpacked_lines(value):
+                    self._add(decode_stored(line, Decision))
+                await asyncio.sleep(0)
+        for key, value in stored.items():
+            if key.startswith(steering.PREFIX):
+                self._add(decode_stored(value, Decision))
+
+    async def catch_up(self, store: Store, kept: int) -> None:
+        """Reads the packed decisions only if some are new to it, and keeps only so many of the newest entries."""
+        async with self._turn:
+            newest = [
+                decode_stored(value, Decision) for value in (await store.scan(steering.PREFIX)).values()
+            ]
+            unseen = [decision.number for decision in newest if decision.number > self._highest]
+            if len(unseen) < max(unseen, default=0) - self._highest:
+                await self.take(await store.scan(*PREFIXES))
+            else:
+                for decision in newest:
+                    self._add(decision)
+            self._plain = {number: self._plain[number] for number in sorted(self._plain)[-kept:]}
+            self._trials = dict(sorted(self._trials.items(), key=lambda it: it[1].last.number)[-kept:])
+
+    def _add(self, decision: Decision) -> None:
+        command, number = decision.command, decision.number
+        self._highest = max(self._highest, number)
+        if decision.state == "rejected":
+            return
+        if trial_id := trial_behind(command.id):
+            if decision.targets:
+                trial = self._trials.setdefault(trial_id, _Trial(decision, decision))
+                trial.first = min(trial.first, decision, key=lambda it: it.number)
+                trial.last = max(trial.last, decision, key=lambda it: it.number)
+        elif command.is_note:
+            self._plain[number] = Entry(decision.unix_s, "note", command.note, command.by)
+        else:
+            text = f"{_change(decision)}. {decision.failure}".strip()
+            why = command.leave_out.note if command.leave_out else command.note
+            self._plain[number] = Entry(decision.unix_s, "change", text, command.by, why)
+
+
+def _change(decision: Decision) -> str:
+    command = decision.command
+    if command.stop:
+        return "Sent Stop" + ", which came too late" * decision.too_late
+    if command.leave_out:
+        return f"Left frames of {epochs_text(command.leave_out.epochs)} out of the data sets"
+    if command.take_back:
+        return f"Took the left-out stretch {command.take_back} back into the data sets"
+    if command.reindex:
+        return f"Corrected the indexing of {epochs_text(decision.reindexed) if decision.reindexed else 'later epochs'}"
+    if command.confirm:
+        return f"Confirmed {_targets(decision) or 'that the motors may move again'}"
+    if decision.targets.keys() == {RELOAD}:
+        return "Had the edge nodes load their edited files"
+    return f"Set {_targets(decision)}"
+
+
+def _targets(decision: Decision) -> str:
+    return " and ".join(f"{knob} to {knob_value(value)}" for knob, value in decision.targets.items())
