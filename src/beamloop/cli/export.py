@@ -181,4 +181,4 @@ def _follow(cluster_file: Path, out: Path, experiment: str | None, every_s: floa
         raise InputError(f"--on-part names {command[0]}, which is no program here.")
     how, say = Following(every_s, command), partial(print, flush=True)
     count = run_to_end("export", lambda: follow(cluster_file, out, experiment, how, say))
-    print(f"The cluster is not running, and all its hits are in the {count} parts in {out}")
+    print(f"The cluster is not running, and all its hits are in {out / 'parts'}, up to part {count}")

@@ -39,7 +39,7 @@ class _Noted(msgspec.Struct, frozen=True):
 
 def described(folder: Path, name: str) -> File | None:
     """None if the file has gone. Its checksum is noted, so that whoever wrote it is the only one to read it."""
-    note = folder / receipts.FOLDER / "checksums" / name.replace("/", "+")
+    note = folder / receipts.FOLDER / "checksums" / f"{name.replace('/', '+')}.sha256"
     with suppress(FileNotFoundError), (folder / name).open("rb") as file:
         status = os.fstat(file.fileno())
         with suppress(OSError, msgspec.DecodeError):

@@ -1,0 +1,53 @@
+"""What a replay takes from a file besides its frames."""
+
+from dataclasses import replace
+
+import h5py
+import numpy as np
+import pytest
+
+from beamloop.adapters.files import open_frames
+from beamloop.adapters.replay.values import declared_for, parse_places, with_values
+from beamloop.errors import InputError
+from beamloop.science.geometry import parse_geometry, tiled_geometry
+
+GEOMETRY = parse_geometry(tiled_geometry((16, 16), 0.4, 100.0, 9000).text(data="/data/JF/data"))
+
+
+@pytest.fixture
+def file(tmp_path):
+    """As SwissFEL writes it. Its second frame did not arrive whole."""
+    with h5py.File(tmp_path / "run.h5", "w") as written:
+        group = written.create_group("data/JF")
+        group["data"], group["is_good_frame"] = np.zeros((3, 16, 16), np.int32), [[1], [0], [1]]
+        group["pulse_id"] = np.array([[2**40], [2**40 + 1], [2**40 + 2]], np.uint64)
+        written.update({"i0": [0.0, 1.0, 2.0], "short": [1.0], "words": [b"a", b"b", b"c"]})
+    return open_frames(tmp_path / "run.h5", GEOMETRY)
+
+
+def test_each_frame_that_is_sent_gets_its_own_pulse_id_monitor_and_values(file):
+    found = with_values(file, parse_places(["monitor=/i0", "energy_uj=/i0"]), GEOMETRY)
+    assert found.values["pulse_id"].tolist() == [2**40, 2**40 + 2]
+    assert found.monitor.tolist() == found.values["energy_uj"].tolist() == [0, 2]
+    assert declared_for([found]) == {"pulse_id": "int", "energy_uj": "float"}
+
+
+@pytest.mark.parametrize(
+    ("option", "words"),
+    [
+        ("x", "names no dataset"),
+        ("x=/none", "no dataset /none"),
+        ("x=/data", "no dataset /data"),
+        ("x=/short", "a number for each frame"),
+        ("x=/words", "must be numbers"),
+        ("pulse_id=/i0", "as integers"),
+    ],
+)
+def test_a_dataset_that_does_not_fit_is_refused(file, option, words):
+    with pytest.raises(InputError, match=words):
+        with_values(file, parse_places([option]), GEOMETRY)
+
+
+def test_only_hdf5_files_have_datasets(file):
+    with pytest.raises(InputError, match="is none"):
+        with_values(replace(file, is_hdf5=False), {"x": "/i0"}, GEOMETRY)
