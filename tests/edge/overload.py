@@ -49,7 +49,7 @@ class Overload:
     nodes on their own machine, unless `MAY_GO_RAW`.
     """
 
-    MAY_GO_RAW = False
+    MAY_GO_RAW, DECLARED_HZ = False, RATE_HZ
 
     def __init__(self, bottleneck, speed, seconds, seed=0, rich_factor=1.0, block_frames=16, **lane_options):
         self.world, self._bottleneck, self._speed = World(seed), bottleneck, speed
@@ -175,7 +175,7 @@ class Overload:
     async def _story(self):
         world = self.world
         cluster = Cluster(
-            DetectorConfig("", RATE_HZ), InstrumentConfig(""), IndexingConfig(""), tuple(self.nodes)
+            DetectorConfig("", self.DECLARED_HZ), InstrumentConfig(""), IndexingConfig(""), tuple(self.nodes)
         )
         for node in self.nodes:
             reducer = self._reducer(GeometryReducer(world.random, GEOMETRY))

@@ -1,16 +1,22 @@
 """A lane whose memory is full of records goes on counting, and spends no work twice."""
 
 import weakref
+from copy import copy
 from functools import partial
 
 import numpy as np
 import pytest
 
-from beamloop.edge.sending import reducing
+from beamloop.edge.sending import holdings, reducing
+from beamloop.model.records import ROW
+from beamloop.science.geometry import tiled_geometry
+from beamloop.science.reducer import Reducer
 from tests.edge import overload
 from tests.edge.overload import RATE_HZ, Overload
+from tests.science.frames import numbered
 
 HIT_BYTES, LANE_BYTES = 100_000, 20_000_000
+GEOMETRY = tiled_geometry((128, 128), 0.2, 100.0, 9000.0)
 
 
 class FromARing(Overload):
@@ -42,3 +48,46 @@ def test_a_change_to_any_pixel_of_a_buffer_is_noticed():
     before = reducing.fingerprint(pixels)
     pixels[0, 200, :100] = 0
     assert reducing.fingerprint(pixels) != before
+
+
+class ShortOfBoth(FromARing):
+    """The lanes have time to compress half of the hits, and the disks take a seventh of them."""
+
+    def _reducer(self, reducer, disk=None):
+        reduce, other = super()._reducer(reducer, disk).reduce, copy(reducer)
+
+        def taking(frame_s, run, frames, info):
+            disk.busy_s += frame_s * len(info)
+            return reduce(run, frames, info)
+
+        if disk:
+            reducer.reduce, other.reduce = (partial(taking, it / RATE_HZ) for it in (5.0, 1.0))
+            reducer.without_pixels = lambda: self.spared.append(1) or other
+        return reducer
+
+    def _at_first_frame(self):
+        super()._at_first_frame()
+        self.spared = []
+        for lane in self.lanes:
+            lane._outbox._worth_sending_raw = lambda *_: False
+
+
+def test_a_lane_that_must_drop_pixels_anyway_compresses_none_at_the_cost_of_other_frames(monkeypatch):
+    monkeypatch.setattr(overload, "HIT_BYTES", HIT_BYTES)
+    monkeypatch.setattr(holdings, "RECORDS_KEPT_S", 6.0)
+    run = ShortOfBoth("disks", lambda _: 1 / 7, 6, block_frames=8, max_bytes=LANE_BYTES, window_s=1.0)
+    assert run.spared and np.isfinite(run.counted_s[4 * RATE_HZ :]).all()
+    assert run.saved_share(3, 6) > 0.9 / 7
+    assert (run.lost != np.isfinite(run.saved_s)).all()
+
+
+def test_rows_without_pixels_say_all_else_that_whole_ones_do():
+    frames, reducer = np.random.default_rng(0).poisson(1, (2, 128, 128)).astype(np.uint16), Reducer(GEOMETRY)
+    for place in range(20):
+        frames[1, 5 * place + 9 :, place * 37 % 110 + 9 :][:2, :2] = 200
+    whole, bare = (it.reduce(1, frames, numbered(2, 1)) for it in (reducer, reducer.without_pixels()))
+    same = [name for name in ROW.names if name not in ("pixel_bytes", "checksum", "photon_ev")]
+    assert whole.rows[same].tolist() == bare.rows[same].tolist() and np.array_equal(
+        whole.details, bare.details
+    )
+    assert whole.rows["pixel_bytes"][1] > 1000 and bare.rows["pixel_bytes"].tolist() == [0, 1]

@@ -6,6 +6,7 @@ import pickle
 import numpy as np
 import pytest
 
+from beamloop.control.reduction import NO_NEWS, Reducers
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.edge.sending.send_order import SendOrder
@@ -104,3 +105,15 @@ def test_while_records_are_dropped_unsent_results_stay_fresh_and_few_frames_are_
     reduced_in_vain = run.reduced & run.lost & np.isinf(run.counted_s)
     assert reduced_in_vain[late].sum() < 0.35 * run.lost[late].sum()
     assert (run.ages_s() < 1).mean() >= 0.95
+
+
+class SlowerThanDeclared(Overload):
+    DECLARED_HZ = 5 * RATE_HZ
+
+    def _at_first_frame(self):
+        agent = self.world.host("agent")
+        agent.spawn(Reducers(agent, self.nodes).survey(NO_NEWS, RATE_HZ))
+
+
+def test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared():
+    assert (SlowerThanDeclared("lanes", lambda _: 1 / 5, 6, block_frames=8, window_s=1.0).ages_s() < 1).all()

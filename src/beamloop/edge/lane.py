@@ -338,7 +338,11 @@ class Lane:
             elif self._outbox.reduced(block, outcome.record, self._host.now()):
                 self._outbox.frame_bytes = outcome.raw_bytes // len(block.info)
                 self._rows.add(block, outcome.record)
+                if outcome.rows_only:
+                    self._outbox.shed(block, self._host.now())
                 self._tell_reduced(block)
+                if outcome.rows_only:
+                    self._lose(block, self._losses.note(block, self._host.now()))
         self._hand_out()
 
     def _follow(self) -> None:

@@ -99,7 +99,7 @@ class Reducer:
         self._near_misses: NearMisses | None = NearMisses(
             geometry, self.thresholds, self._finder, bad & ~never_searched, unmasked_finder, rate_hz
         )
-        self._in_doubt, self._has_room = False, True
+        self._in_doubt, self._has_room, self._codes = False, True, True
 
     def keeping(self, *, in_doubt: bool, has_room: bool) -> "Reducer":
         """A reducer that keeps more or fewer near misses. It shares all else with this one.
@@ -108,6 +108,12 @@ class Reducer:
         """
         reducer = copy(self)
         reducer._in_doubt, reducer._has_room = in_doubt, has_room
+        return reducer
+
+    def without_pixels(self) -> "Reducer":
+        """A reducer for rows whose pixels are given up. One byte stands in for each blob, and must not be saved."""
+        reducer = copy(self)
+        reducer._codes = False
         return reducer
 
     def doubting(self, others: "Sequence[Reducer | None]") -> "Reducer":
@@ -295,8 +301,10 @@ class Reducer:
             details, kept = self._near_misses.add(
                 run, batch, details, kept, in_doubt=self._in_doubt, has_room=self._has_room
             )
-        blobs = []
-        if len(kept):
+        blobs = list[bytes]()
+        if not self._codes:
+            rows["pixel_bytes"][kept], blobs = 1, [b"\0"] * len(kept)
+        elif len(kept):
             stored, unmasked = converter.conversion(dtype), converter.unmasked(images, raw, dtype)
             scaled, drifts = in_units_of_pixels(rows, drifts) if self._knob_energies else (rows, drifts)
             blobs = (

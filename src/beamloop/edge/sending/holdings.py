@@ -8,6 +8,7 @@ from beamloop.edge.sending.block import NEXT_STATES, OVERHEAD_BYTES, Block, Stat
 from beamloop.edge.sending.send_order import Queue, RecordOrder, SendOrder
 
 ROOMY_SHARE = 0.8  # Of the lane's memory.
+FULL_SHARE = 0.95
 DEFERRED_SHARE = 0.5  # Of its memory, and of the window.
 
 
@@ -42,6 +43,12 @@ class Holdings:
     @property
     def roomy(self) -> bool:
         return self.raw_bytes + self.record_bytes < ROOMY_SHARE * self.max_bytes
+
+    @property
+    def full_of_records(self) -> bool:
+        """Whether a new record would soon push an old one out, so that no more pixels are saved for it."""
+        is_full = self.raw_bytes + self.record_bytes > FULL_SHARE * self.max_bytes
+        return is_full and self.record_bytes > self.raw_bytes and bool(self.records) and not self.kept
 
     def move(self, block: Block, state: State, now: float) -> None:
         assert state in NEXT_STATES[block.state], (block.state, state)

@@ -113,6 +113,12 @@ class Outbox:
         held.move(block := held.raw.next(now), State.REDUCING, now)
         return block
 
+    def spares_pixels(self, blocks: Iterable[Block], now: float) -> bool:
+        """Whether to find only their peaks, since compressing them would cost other frames and save no more pixels."""
+        return (
+            self.held.full_of_records and self.reducer_behind(now) and not any(it.was_sent for it in blocks)
+        )
+
     def put_back(self, block: Block, now: float) -> None:
         if block.state == State.REDUCING:
             self.held.move(block, State.RAW, now)

@@ -57,6 +57,7 @@ class Reduced(NamedTuple):
     record: Packed
     raw_bytes: int
     buffer_reused: bool = False  # The sender's functions read one block into the buffer of another.
+    rows_only: bool = False  # Its pixels were not compressed, so the record must not be sent whole.
 
 
 class _Read(NamedTuple):

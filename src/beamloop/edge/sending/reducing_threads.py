@@ -96,8 +96,16 @@ class ReducingThreads:
             if reducer:
                 policy, now = self._near_misses, self._host.now()
                 reducer = keeping(reducer, in_doubt=policy.in_doubt(now), has_room=policy.has_room(now))
+                if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(
+                    reducer, "without_pixels"
+                ):
+                    reducer = reducer.without_pixels()
                 async with asyncio.timeout(HUNG_AFTER_S):
                     outcomes = await self._host.compute(self._call_for(now), reducer, blocks)
+                if rows_only:
+                    outcomes = [
+                        it._replace(rows_only=True) if isinstance(it, Reduced) else it for it in outcomes
+                    ]
         except TimeoutError:
             self._reducer.note_hang(blocks[0])
         except Exception as error:  # No thread could be started, for example.
