@@ -23,6 +23,7 @@ from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.sample import SampledEntries, pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
+from beamloop.model.records import Table
 from beamloop.model.results import IndexedRate, Result, TagResult, Verdict
 from beamloop.verdicts.shift.knob_memory import KnobMemory
 
@@ -324,6 +325,20 @@ class Judge:
         self.review.uphold(published.epoch, published.verdict, published.jet_steps)
         if self.hutch:
             self.hutch.uphold(published.epoch, published.verdict)
+
+    def settled_outcomes(self, number: int, first: int, end: int) -> Table:
+        """These slices' answered hits and their indexed ones, in two rows, by the indexer that has done more slices.
+
+        A slice whose sample still lacks an outcome counts as empty, since successes may come sooner than failures.
+        """
+        sample, found = self.review.samples.get(number), [np.zeros((2, end - first), np.int64)]
+        of_centre = [sample.tallies_of(first, end)] if sample else []
+        for tallies in of_centre + ([self.hutch.tallies(number, first, end)] if self.hutch else []):
+            if len(tallies) == end - first:
+                found.append(
+                    np.array([tallies["answered"], tallies["indexed"]]) * (tallies["unanswered"] == 0)
+                )
+        return max(found, key=lambda counts: np.count_nonzero(counts[0]))
 
     def compare(self, number: int, against: int) -> Verdict:
         return (self.hutch or self.review).verdict(number, against)
