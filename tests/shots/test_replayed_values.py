@@ -9,7 +9,9 @@ import pytest
 from beamloop.adapters.files import open_frames
 from beamloop.adapters.replay.values import declared_for, parse_places, with_values
 from beamloop.errors import InputError
+from beamloop.model.values import MISSING_INT
 from beamloop.science.geometry import parse_geometry, tiled_geometry
+from tests.adapters.sls import Detector
 
 GEOMETRY = parse_geometry(tiled_geometry((16, 16), 0.4, 100.0, 9000).text(data="/data/JF/data"))
 
@@ -51,3 +53,14 @@ def test_a_dataset_that_does_not_fit_is_refused(file, option, words):
 def test_only_hdf5_files_have_datasets(file):
     with pytest.raises(InputError, match="is none"):
         with_values(replace(file, is_hdf5=False), {"x": "/i0"}, GEOMETRY)
+
+
+@pytest.mark.parametrize(("bunch", "values"), [(0, {}), (2**40, {"pulse_id": [2**40, MISSING_INT]})])
+def test_a_jungfraus_bunch_id_is_its_pulse_id(tmp_path, bunch, values):
+    frames = np.zeros((2, *(detector := Detector()).shape), np.uint16)
+    master = detector.write(tmp_path, "run", frames)
+    with (tmp_path / "run_d0_f0_0.raw").open("r+b") as raw:
+        raw.seek(16)
+        raw.write(bunch.to_bytes(8, "little"))
+    opened = open_frames(master, None)
+    assert {name: it.tolist() for name, it in with_values(opened, {}, None).values.items()} == values

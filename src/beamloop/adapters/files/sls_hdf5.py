@@ -38,7 +38,13 @@ from beamloop.science.lost_packets import ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
 
 _TYPE, _SETTINGS = "detector type", "detector specific 3|debug"
-_NUMBER_FIELDS = {"number": "frame number", "ticks": "timestamp", "settings": _SETTINGS, "type": _TYPE}
+_NUMBER_FIELDS = {
+    "number": "frame number",
+    "bunch": "detector specific 1|bunch id",
+    "ticks": "timestamp",
+    "settings": _SETTINGS,
+    "type": _TYPE,
+}
 _PORT_FILE = re.compile(r"(?P<prefix>.*_d(?P<port>\d+)_f)\d+(?P<suffix>_\d+\.h5)")
 
 

@@ -18,6 +18,8 @@ from beamloop.adapters.files.headers import Header
 from beamloop.adapters.files.jungfrau import high_gain_of
 from beamloop.adapters.files.sls_numbering import Numbering
 from beamloop.errors import InputError
+from beamloop.model.value_names import PULSE_ID
+from beamloop.model.values import MISSING_INT
 from beamloop.science.jungfrau_settings import SETTING_BITS, cell_of
 from beamloop.science.lost_packets import MISSING, ROWS_A_PACKET
 from beamloop.science.reduction.photons import Array
@@ -30,9 +32,9 @@ LEAST_SHARE = 0.5
 
 HEADER = np.dtype(
     {
-        "names": ["number", "ticks", "row", "column", "settings", "type", "caught"],
-        "formats": ["<i8", "<i8", "<u2", "<u2", "<u4", "u1", "64u1"],
-        "offsets": [0, 24, 34, 36, 40, 46, 48],
+        "names": ["number", "bunch", "ticks", "row", "column", "settings", "type", "caught"],
+        "formats": ["<i8", "<i8", "<i8", "<u2", "<u2", "<u4", "u1", "64u1"],
+        "offsets": [0, 16, 24, 34, 36, 40, 46, 48],
     }
 )
 """What precedes a port's pixels in a raw file. `caught` has a bit for each packet."""
@@ -57,12 +59,14 @@ def joined_ports(path: Path, ports: list[Port], layout: Layout, has_settings: bo
     numbers = np.unique(headers["number"][headers["number"] <= last])
     records, n_caught = np.full((len(numbers), len(ports)), -1), np.zeros((len(numbers), len(ports)))
     settings, all_settings = np.zeros((len(numbers), 1), np.uint32), set[int]()
+    bunches = np.zeros(len(numbers), np.int64)  # 0 unless a timing system gives the modules its pulse ids.
     for place, port in enumerate(ports):
         caught = _caught(port.headers, layout.port_rows).sum(axis=1)
         fullest_last = np.argsort(caught, kind="stable")[np.count_nonzero(caught == 0) :]
         frames = np.searchsorted(numbers, port.headers["number"][fullest_last])
         records[frames, place], n_caught[frames, place] = fullest_last, caught[fullest_last]
         settings[frames, 0] = own = port.headers["settings"][fullest_last] & SETTING_BITS
+        np.maximum.at(bunches, frames, port.headers["bunch"][fullest_last])
         all_settings.update(own.tolist() if has_settings else ())
     _require_same_shots(path, ports, records)
     share = n_caught.mean(axis=1) * ROWS_A_PACKET * MODULE_ROWS / (layout.port_rows * layout.rows_read)
@@ -84,6 +88,7 @@ def joined_ports(path: Path, ports: list[Port], layout: Layout, has_settings: bo
         high_gain=high_gain_of(settings[kept]) if has_settings else None,
         cells=_cells(path, ports, records[kept]) if has_settings else None,
         settings=frozenset(all_settings),
+        values={PULSE_ID: np.where(bunches, bunches, MISSING_INT)[kept]} if bunches.any() else {},
     )
 
 

@@ -43,7 +43,7 @@ def with_values(file: FrameFile, places: Mapping[str, str], geometry: Geometry |
     with opened(file.path) as source:
         usual = {name: f"{group}/{name}" for group in _OUR_GROUPS for name in source.get(group, ())}
         beside = posixpath.dirname(geometry.dataset or "" if geometry else "")
-        values = {}
+        values = {**file.values}
         for name, path in ({"monitor": MONITOR, PULSE_ID: f"{beside}/{PULSE_ID}"} | usual).items():
             with suppress(InputError):
                 values[name] = _column(source, name, path, file)
