@@ -23,8 +23,10 @@ from beamloop.ledger.publishing import result_log
 from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
 from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
 from beamloop.ledger.recovery import catch_up, checkpointer
+from beamloop.model.results import STALE_AFTER_S
 from tests.ledger.hutch import Hutch, is_hit, outcome_records
 from tests.ledger.test_failover import health
+from tests.ledger.test_spare_time import work_for
 
 pytestmark = pytest.mark.slow
 
@@ -223,6 +225,32 @@ def test_a_leader_takes_in_a_backlog_a_few_epochs_at_a_time(monkeypatch):
         assert max(sizes) == epoch_join.BACKLOG_EPOCHS_A_FOLD
         hutch.indexing = True
         await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_results_stay_fresh_while_a_slow_ledger_takes_in_a_backlog(monkeypatch):
+    hutch, show, retire = Hutch(ledgers=1), Judge.show, Judge._retire
+
+    def slowly(judging):
+        def judge_slowly(own, epoch_entries):
+            work_for(0.08 * (epoch_entries.epoch.number < EPOCHS * 2))
+            return judging(own, epoch_entries)
+
+        return judge_slowly
+
+    async def story():
+        hutch.indexing = False
+        for _ in range(EPOCHS * 2 + 8):
+            await asyncio.sleep(0.1)
+            hutch.change()
+        await asyncio.sleep(3)
+        monkeypatch.setattr(Judge, "show", slowly(show))
+        monkeypatch.setattr(Judge, "_retire", slowly(retire))
+        frames, began = np.arange(hutch.epochs[EPOCHS * 2].first_frame), len(hutch.commits)
+        await hutch.log.save(outcome_records(frames[is_hit(frames)]))
+        await hutch.until(lambda: all(hutch.seen.results[n].state == "final" for n in range(EPOCHS * 2)))
+        assert np.diff([time for time, _ in hutch.commits[began:]]).max() < STALE_AFTER_S / 2
 
     hutch.run(story)
 

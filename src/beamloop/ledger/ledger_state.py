@@ -13,7 +13,7 @@ from beamloop.control.epoch_map import EpochMap
 from beamloop.control.epoch_pages import ChangedEpochs
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.counting.epoch_join import BACKLOG_EPOCHS_A_FOLD, Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
 from beamloop.ledger.ingest.backlog import Backlog
@@ -72,6 +72,7 @@ class LedgerState:
         self.batches_taken = 0
         self.folds_briefly = False  # It publishes, or must be able to take over at once.
         self._host = host
+        self._backlog_due_at = host.now()
         self._fault: Exception | None = None
         self._window_s = cluster.detector.resend_window_s
 
@@ -126,7 +127,10 @@ class LedgerState:
         # An expiry record may be read long before the frames that it speaks of.
         if self.following.caught_up():
             self.join.expire(self.join.expired)
-        changes = self.judge.note(self.join.fold(briefly=self.folds_briefly))
+        ration = BACKLOG_EPOCHS_A_FOLD if self.folded_at >= self._backlog_due_at else 0
+        changes = self.judge.note(self.join.fold(ration if self.folds_briefly else None))
+        if self.join.backlog_taken:  # On a slow machine too, a backlog gets at most a third of the time.
+            self._backlog_due_at = self.folded_at + 3 * (self._host.now() - self.folded_at)
         self.unsaved.update(changes)
         for number in changes:
             self.join.entries_by_epoch.make_recent(number)

@@ -80,10 +80,8 @@ class EpochJoin:
         self._revised = False  # It has brought one since they were last taken.
         self._gap_filled = False  # It has brought an epoch for frames that it had passed.
         self._touched: set[int] = set()
-        self._backlog_end, self._backlog_taken = (
-            0,
-            set[int](),
-        )  # In this fold, of the epochs before that number.
+        self._backlog_end = self._backlog_room = 0  # The epochs before the first get so many turns in a fold.
+        self.backlog_taken: set[int] = set()  # Those that had one in the last fold.
         self._young: set[int] = set()  # The epochs that have not expired as a whole.
         self._first_awaiting_pixels = 0  # The same, for pixels.
 
@@ -239,11 +237,13 @@ class EpochJoin:
             before = epoch_entries.captured if epoch.run < place.run else place.frame - epoch.first_frame
             yield epoch_entries, min(before, epoch_entries.captured)
 
-    def fold(self, *, briefly: bool = False) -> Changes:
-        """Fold every row that need not wait. `briefly` takes only a little of a backlog, unless that fills memory."""
-        is_rationed = briefly and self.unread is None and self.waiting_bytes < MAX_WAITING_BYTES // 4
+    def fold(self, backlog_epochs: int | None = None) -> Changes:
+        """Fold every row that need not wait. It takes only so many epochs of a backlog, unless that fills memory."""
+        is_rationed = (
+            backlog_epochs is not None and self.unread is None and self.waiting_bytes < MAX_WAITING_BYTES // 4
+        )
         self._backlog_end = len(self.entries_by_epoch) - NEWEST_EPOCHS if is_rationed else 0
-        self._backlog_taken = set()
+        self._backlog_room, self.backlog_taken = backlog_epochs or 0, set()
         self._parcels += map(BatchGroup.of, self._arrived.values())
         self._arrived = {}
         self._expiry_records = [
@@ -322,9 +322,9 @@ class EpochJoin:
         return len(frames)
 
     def _has_its_turn(self, number: int) -> bool:
-        if number < self._backlog_end and len(self._backlog_taken) < BACKLOG_EPOCHS_A_FOLD:
-            self._backlog_taken.add(number)
-        return number >= self._backlog_end or number in self._backlog_taken
+        if number < self._backlog_end and len(self.backlog_taken) < self._backlog_room:
+            self.backlog_taken.add(number)
+        return number >= self._backlog_end or number in self.backlog_taken
 
     def _backlog_rows(self, run: int, frames: kernels.Places) -> int:
         """How many of these frames lie before the newest epochs."""

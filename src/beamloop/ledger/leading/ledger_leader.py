@@ -72,9 +72,7 @@ class LedgerLeader:
         self._dispatcher = dispatcher
         self._edge_log = edge_log
         self._saver = ResultSaver(host, ledger_state, high_water, edge_log)
-        self._publisher = Publisher(
-            ledger_state, high_water, self._saver, address, host.membership.experiment
-        )
+        self._publisher = Publisher(ledger_state, high_water, self._saver, address, host)
 
     async def serve(self, lease: Lease) -> None:
         """Returns only after handing the lease to a fitter ledger."""

@@ -7,6 +7,7 @@ A viewer must find every epoch before the current one. So after an outage, the c
 commit can hold.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import accumulate
@@ -58,8 +59,10 @@ from beamloop.model.results import (
     Window,
 )
 from beamloop.net.epoch_store import Numbers
+from beamloop.net.host import Host
 
 MAX_EPOCHS_A_COMMIT = 6
+OLDER_EPOCHS_FOR_S = 0.025  # Of one commit. The first of them is always worked out.
 MAX_PAGES_A_COMMIT = 24
 MAX_KEYS_A_COMMIT = 100
 MAX_NEW_EPOCHS_A_COMMIT = 90
@@ -79,9 +82,9 @@ class Publisher:
         high_water: PublishedHighWater,
         saver: ResultSaver,
         address: str,
-        experiment: str,
+        host: Host,
     ) -> None:
-        self._experiment = experiment
+        self._experiment, self._now = host.membership.experiment, host.now
         self._has_jet = ledger_state.instrument.delivery == "jet"
         self._ledger_state = ledger_state
         self._join = ledger_state.join
@@ -190,7 +193,12 @@ class Publisher:
         budget = MAX_PAGES_A_COMMIT
         due = [it for it in self._due if it <= current]
         due.sort(key=lambda it: (it in (current, was_current), it), reverse=True)  # Only one may be open.
+        until = math.inf
         for number in due[:MAX_EPOCHS_A_COMMIT]:
+            if self._now() > until:
+                break
+            if number not in (current, was_current):
+                until = min(until, self._now() + OLDER_EPOCHS_FOR_S)
             self._raise_result(entries_by_epoch[number], is_current=number == current)
             pages = self._due[number]
             for page in sorted(pages, reverse=True)[:budget]:
