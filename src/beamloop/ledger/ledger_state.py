@@ -69,6 +69,7 @@ class LedgerState:
         self.on_fold: Callable[[], None] | None = None
         self.backlog = Backlog(host, self.following)
         self.folded_at = host.now()
+        self.fold_took_s = 0.0
         self.batches_taken = 0
         self.folds_briefly = False  # It publishes, or must be able to take over at once.
         self._host = host
@@ -129,8 +130,9 @@ class LedgerState:
             self.join.expire(self.join.expired)
         ration = BACKLOG_EPOCHS_A_FOLD if self.folded_at >= self._backlog_due_at else 0
         changes = self.judge.note(self.join.fold(ration if self.folds_briefly else None))
+        self.fold_took_s = self._host.now() - self.folded_at
         if self.join.backlog_taken:  # On a slow machine too, a backlog gets at most a third of the time.
-            self._backlog_due_at = self.folded_at + 3 * (self._host.now() - self.folded_at)
+            self._backlog_due_at = self.folded_at + 3 * self.fold_took_s
         self.unsaved.update(changes)
         for number in changes:
             self.join.entries_by_epoch.make_recent(number)

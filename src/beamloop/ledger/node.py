@@ -67,6 +67,7 @@ log = logging.getLogger(__name__)
 LEASE = "ledger"
 MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with the number of epochs.
 FOLD_EVERY_S = 0.05  # A fold costs about the same for few rows as for many.
+FOLDING_SHARE, LONGEST_FOLD_EVERY_S = 0.15, 0.1  # So slow folds come less often, down to this period.
 TIMER_S = 0.002  # How early a timer may fire.
 ACCEPT_SINGLE_COPY_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
@@ -261,7 +262,8 @@ class Ledger:
         """Each commit folds too, so this only fills the gaps."""
         ledger_state = self._ledger_state
         while True:
-            every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s)
+            affordable_s = min(ledger_state.fold_took_s / FOLDING_SHARE, LONGEST_FOLD_EVERY_S)
+            every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s, affordable_s)
             if (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
                 ledger_state.fold()
                 wait_s = every_s

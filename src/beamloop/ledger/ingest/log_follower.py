@@ -22,7 +22,8 @@ from beamloop.storage.protocol import FollowLog
 DOWN_AFTER_S = 1.0
 FULL_PAUSE_S = 0.02
 # Waking up costs more than folding, so the more nodes there are, the longer each waits between two deliveries.
-NODES_AND_PAUSES_S = (0, 32, 64), (0.0, 0.032, 0.1)
+# Rows wait for the watermark for about as long in any case.
+NODES_AND_PAUSES_S = (0, 8, 16, 32, 64), (0.0, 0.008, 0.03, 0.05, 0.1)
 
 
 class LogFollower:
