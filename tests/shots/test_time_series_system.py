@@ -19,6 +19,7 @@ DATA_SET = "export/data_sets/0000_sample"
 def rig(tmp_path_factory):
     with time_series_rig(tmp_path_factory.mktemp("series")) as rig:
         rig.result = take_series(rig, 1500)
+        rig.table = rig.client.frames()
         rig.listed = [json.loads(line) for line in rig.run("datasets", "--json").splitlines()]
         rig.run("export")
     return rig
@@ -46,8 +47,9 @@ def test_each_delay_differs_from_the_pooled_dark_as_the_truth_does(rig):
 def test_other_bins_take_only_their_own_crystals_and_say_how_many_are_left(rig):
     merged = merge_groups([rig.folder / DATA_SET] * 2, Grouping("delay_ps", "-0.5,1.5,3.5", "off"), "", print)
     assert [it.name for it in merged.groups] == ["dark", "delay_ps_0.5", "delay_ps_2.5"]
-    crystals = sum(it.quality.crystals + it.quality.rejected for it in merged.groups)
-    assert crystals + merged.unplaced == rig.result.remote.indexed and merged.unplaced > crystals
+    groups = np.where(rig.table["tag"] == "off", 0, 1 + np.searchsorted([1.5, 3.5], rig.table["delay_ps"]))
+    found = [*(it.quality.crystals + it.quality.rejected for it in merged.groups), merged.unplaced]
+    assert found == np.bincount(groups, rig.table["n_crystals"]).tolist()
 
 
 @pytest.mark.parametrize(
