@@ -90,3 +90,34 @@ Two runs before these had 16 workers of 1,600 slots, and were otherwise the same
 | Full hits | 91.4% | 88.9% | 1.8, 3.5, 1.7 |
 
 The 400 workers showed no limit of their own, and each broker took half a core. So later tables use 16 workers, at a third of the cost.
+
+## The second table, at 6ae54173
+
+By now the node moved pixels on threads without the GIL, the coder took a third fewer instructions, the simulator drew hits without
+copying their background, judging was cheaper, and a ledger handed over only to one that was twice as fresh. **These machines had Zen 3 cores,
+which are slower, so this table does not compare with the first.** To have something to compare with, we also ran 0.6.0 on them. Each row is one run, with 16 workers.
+
+| | Rows saved in the surge | Fresh | Verdicts, s | Acknowledgement in the surge, s | Hits with two copies |
+|---|---|---|---|---|---|
+| Small hits, 0.6.0 | 71.8% | 63.2% | 1.7, 14.1, 2.0 | 1.55 and 5.1 | All but 9 of those counted |
+| Small hits | 97.9% | 96.0% | 2.0, 3.6, 1.5 | 0.25 and 14 | All that were counted |
+| Full hits | 79.2% | 29.6% | 2.0, none, 2.1 | 2.6 and 54 | 27% |
+
+| Small hits: half, 90% and the last, in s | Limit | 0.6.0 | Now |
+|---|---|---|---|
+| Reduced and saved twice | 50.0 | 53.7, 54.8, 55.2, having dropped 28% | 50.2, 58.2, 69.1 |
+| Archived twice | 52 | 88.5, 96.4, 97.0 | 60.3, 63.4, 64.1 |
+| Indexed | 53 | 73.5, 76.0, 77.7 | 61.0, 61.4, 61.8 |
+
+With small hits, the edge's cores computed for 51% of the time, were in the kernel for 13%, were taken by the hosts for 6%, and were idle for 28%.
+The last machine lost 19% of its time to its host. The one before it lost only 4%, and we did not find why it was late.
+The simulator's share of a lane had fallen from 19 to 6%, which left 47% for the coder and 31% for the search.
+
+The leading ledger still took 0.9 of a core, but that figure misleads: it commits as often as it can. What matters is the gap between its commits,
+which grew from 0.03 s to between 0.10 and 0.25 s in the surge, and made the results stale. The lead no longer changed hands, and every epoch's counts added up.
+
+The second verdict is slow in every run for a reason of its own. All runs have one seed, whose jet is 16% high for the first 3 s after that move.
+The drill declares an upset of 1.2 s, so the model must rule out a slower one before it answers.
+
+The run with full hits had hosts that took half of the instrument's machine, and results were already late before the surge. But machines that lost
+nothing to their hosts also counted only 82 to 100% of their frames. Their lanes coded pixels that were later dropped, and their nodes wrote first copies that never got a second.
