@@ -33,7 +33,8 @@ def test_the_same_epochs_compete_after_every_move(seed):
         searched[:] = among.tolist()
         yield 0
 
-    best = BestSetting(join, SimpleNamespace(search_best=search_best, contenders=lambda them: them), None, {})
+    review = SimpleNamespace(search_best=search_best, contenders=lambda them: them, has_yield=lambda _: True)
+    best = BestSetting(join, review, None, {})
     for cause, position in moves(Random(seed)):
         for kind in "transition", "steady":
             number = len(epochs)
@@ -41,3 +42,22 @@ def test_the_same_epochs_compete_after_every_move(seed):
         join.apply_map(epochs[-2:], None)
         best.up_to(join.entries_by_epoch[-1])
         assert searched == sorted(set(range(1, len(epochs), 2)) - never_best(epochs, {}))
+
+
+@pytest.mark.parametrize(("with_yield", "best"), [({0, 1, 2}, None), ({0, 1, 2, 3}, 3)])
+def test_no_poorer_setting_is_the_best_while_the_winner_of_a_trial_has_no_yield_yet(with_yield, best):
+    def search_best(among):
+        yield 0
+        return max(with_yield.intersection(among.tolist()))
+
+    join, causes = (
+        EpochJoin(Grid.at(RATE_HZ), READER),
+        ["start", "hand", command_id("t", 1), command_id("t", TO_THE_WINNER)],
+    )
+    review = SimpleNamespace(
+        search_best=search_best, contenders=lambda them: them, has_yield=with_yield.__contains__
+    )
+    search = BestSetting(join, review, None, {})
+    moves = enumerate(zip(causes, [0.0, 2.0, 2.0, 12.0], strict=True))
+    join.apply_map([Epoch(n, "steady", 1, n, n + 1, {"x": x}, cause=cause) for n, (cause, x) in moves], None)
+    assert search.up_to(join.entries_by_epoch[-1]) == best

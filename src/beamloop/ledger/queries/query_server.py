@@ -161,7 +161,8 @@ class QueryServer:
         return StayAnswer(replace(stay, ring=ring))
 
     async def _slices(self, query: SlicesQuery, _: memoryview) -> SlicesAnswer:
-        return SlicesAnswer(slices_of(self._epoch_entries(query.epoch), query.first_slice))
+        outcomes = partial(self._judge.settled_outcomes, query.epoch)
+        return SlicesAnswer(slices_of(self._epoch_entries(query.epoch), query.first_slice, outcomes))
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
         epoch_entries = self._epoch_entries(query.epoch, or_open=True)
