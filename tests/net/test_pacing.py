@@ -52,12 +52,12 @@ def test_a_delay_that_is_no_queue_costs_at_most_half_and_only_for_some_seconds()
     assert mean_shares(steps[50:200])[0] > 0.45 and mean_shares(steps[300:])[0] > 0.9
 
 
-def test_a_path_without_a_queue_is_not_paced_and_one_that_has_widened_is_freed():
+def test_a_path_whose_delays_come_and_go_is_not_paced_and_one_that_has_widened_is_freed():
     pace, limits = pacing.Pace(), []
-    for step, queue_s in enumerate([0.0, 0.0, 0.04] * 20 + [0.05] * 10 + [0.0] * 120):
+    for step, queue_s in enumerate(([0.04] * 14 + [0.0]) * 4 + [0.05] * 30 + [0.0] * 120):
         pace.note(Delivery(step * 10**6, queue_s, 1448, True, False), step * STEP_S)
         limits.append(pace.bytes_per_s)
-    assert min(limits[:60]) == limits[-1] == math.inf and limits[69] < 10**6 / STEP_S
+    assert min(limits[:60]) == limits[-1] == math.inf and limits[89] < 10**6 / STEP_S
 
 
 def test_copies_are_behind_only_while_they_send_without_a_break():
@@ -67,7 +67,7 @@ def test_copies_are_behind_only_while_they_send_without_a_break():
         behind.append(pace.is_behind(step * STEP_S))
         if step > 50 and step % 6 == 0:
             pace.rest()
-    assert all(behind[10:50]) and not any(behind[90:])
+    assert all(behind[30:50]) and not any(behind[90:])
 
 
 def test_the_kernel_s_counts_are_read_from_the_right_places():

@@ -29,6 +29,8 @@ SAMPLE_EVERY_S = 0.02
 SAMPLES_FILTERED = 4
 # The pace is so much above the path's rate without a queue, and so much below it with twice the queue aimed at.
 GAIN = 0.1
+# A reader that waits for a core delays its acknowledgements too, but only a full path does so without a break.
+STANDS_AFTER_S = 0.4
 RATE_FOLLOWS_IN_S = 0.3  # A difference that lasts so long is taken into that rate.
 # After so long without a queue, the rate doubles every 0.1 s, and then has no limit.
 HASTEN_AFTER_S, FREE_AFTER_S = 0.5, 2.0
@@ -46,7 +48,7 @@ class Pace:
         self.bytes_per_s = math.inf
         self._samples: deque[tuple[float, Delivery]] = deque(maxlen=2 * SAMPLES_FILTERED)
         self._rate, self._best_per_s = math.inf, 0.0
-        self._queued_at = self._behind_at = -math.inf
+        self._queued_at = self._behind_at = self._clear_at = -math.inf
         self._foreign_s = self._at_least_for_s = 0.0
 
     def is_behind(self, now: float) -> bool:
@@ -71,7 +73,14 @@ class Pace:
         queue_s = delay_s - self._foreign_s
         # A sender cannot do with less than two packets on their way.
         aim_s = aim.queue_s + min(2 * delivery.packet_bytes / self._rate, aim.queue_s)
-        if queue_s > aim_s and delivered_per_s and delivery.is_backlogged:
+        if len(self._samples) == SAMPLES_FILTERED or delivery.queue_s - self._foreign_s < aim_s / 2:
+            self._clear_at = now
+        if (
+            queue_s > aim_s
+            and now > self._clear_at + STANDS_AFTER_S
+            and delivered_per_s
+            and delivery.is_backlogged
+        ):
             self._rate = min(self._rate, 1.2 * delivered_per_s)
             self._best_per_s = max(self._best_per_s, delivered_per_s)
             if delivered_per_s < 0.9 * aim.least_share * self._best_per_s:  # The path itself has narrowed.
