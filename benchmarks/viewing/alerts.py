@@ -32,7 +32,7 @@ from beamloop.sim.stage import staged
 
 PATIENCE_S = 60
 JET_OFF_FOR_S = 20
-DISK_GIB = 2.0  # With the link down, the edge disks then last under the 15 minutes that raise the alarm.
+SMALL_DISK_GIB = 0.4  # With the link down, it lasts well under the 15 minutes that raise the alarm.
 
 
 class Night:
@@ -76,6 +76,7 @@ class Night:
 
     async def fault(self, name, alert, cause, cure):
         await self.ask(lambda client: client.acknowledge(client.conditions()))
+        await self.watch(PATIENCE_S, lambda firing: alert not in firing)
         await cause()
         fired_s, _ = await self.watch(PATIENCE_S, lambda firing: alert in firing)
         await self.shoot(name)
@@ -110,8 +111,6 @@ class Night:
         self.rig.set_link(down=not is_up)
 
     async def run(self, healthy_s, edges):
-        await self.steer(jet_um=demo.BEAM_UM)
-        await self.at(10)
         await self.shoot("healthy")
         _, seen = await self.watch(healthy_s + 14 - self.stage.instrument.now_s())
         print(f"In {healthy_s:.0f} healthy seconds, these fired: {sorted(seen)}", flush=True)
@@ -136,14 +135,18 @@ class Night:
             lambda: self.send("ledger0", signal.SIGSTOP),
             lambda: self.send("ledger0", signal.SIGCONT),
         )
+        epochs = await self.ask(lambda client: client.epochs())
+        print(f"The results list {sum(it.edge.missing for it in epochs):,} frames as missing.", flush=True)
+
+    async def fill_the_disks(self):
         await self.fault("filling disk", "DiskFilling", lambda: self.link(False), lambda: self.link(True))
 
 
-async def night(folder, healthy_s, shots, edges):
+async def night(folder, healthy_s, shots, edges, disk_gib):
     scenario = replace(
         demo.demo_scenario(cores=1),
-        nodes=Nodes(edge=edges, remote=1, archive=2, edge_disk_gib=DISK_GIB / edges),
-        event=(Event(healthy_s + 15, JET_OFF_FOR_S, "jet_off"),),
+        nodes=Nodes(edge=edges, remote=1, archive=2, edge_disk_gib=disk_gib),
+        event=() if disk_gib else (Event(healthy_s + 15, JET_OFF_FOR_S, "jet_off"),),
     )
     addresses = free_addresses()
     nodes = scenario_nodes(scenario, addresses, standbys=False)
@@ -151,7 +154,11 @@ async def night(folder, healthy_s, shots, edges):
         folder, Secrets(scenario, demo.POOL_BYTES, demo.LANE_TICK_S), nodes, next(addresses)
     )
     files, address = folder / "deploy", next(addresses)
-    subprocess.run([sys.executable, "-m", "beamloop", "deploy", cluster_file, "--out", files], check=True)
+    subprocess.run(
+        [sys.executable, "-m", "beamloop", "deploy", cluster_file, "--out", files],
+        check=True,
+        capture_output=True,
+    )
     async with AsyncExitStack() as running:
         stage = await running.enter_async_context(
             staged(cluster_file, addresses, lambda _: None, demo.respond)
@@ -176,7 +183,9 @@ async def night(folder, healthy_s, shots, edges):
         stage.instrument.begin()
         running.push_async_callback(stage.stop_lanes)
         await asyncio.sleep(3)
-        await shift.run(healthy_s, edges)
+        await shift.steer(jet_um=demo.BEAM_UM)
+        await shift.at(10)
+        await (shift.fill_the_disks() if disk_gib else shift.run(healthy_s, edges))
         for panel in json.loads((files / "grafana-dashboard.json").read_text())["panels"][1:]:
             if empty := [it["expr"] for it in panel["targets"] if not shift.query(it["expr"])]:
                 sys.exit(f"These curves of the Grafana dashboard have no data: {empty}")
@@ -188,8 +197,9 @@ def main():
     parser.add_argument("--shots", type=Path)
     parser.add_argument("--edges", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        asyncio.run(night(Path(folder), options.healthy, options.shots, options.edges))
+    for disk_gib in (None, SMALL_DISK_GIB):
+        with tempfile.TemporaryDirectory() as folder:
+            asyncio.run(night(Path(folder), options.healthy, options.shots, options.edges, disk_gib))
 
 
 if __name__ == "__main__":

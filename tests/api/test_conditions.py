@@ -313,6 +313,7 @@ NO_PARTNER = ("copies: No other node can take a second copy.",)
             ["archive_unreachable", "indexing_stopped"],
         ),
         ([("archive0", "archive", "ready", {}, ("racks: All share a disk.",))], ["archive_setup"]),
+        ([("archive0", "archive", "starting", {}, NO_PARTNER)], ["archive_unreachable"]),
         ([("store0", "store", "ready", {}, ("etcd is full",))], ["control_down"]),
         ([("ledger0", "ledger", "ready", {}, ("of a later release: text",))], ["other"]),
         ([("edge0", "broker", "ready", {}, (), (Restart(3.0, True),))], ["node_restarted"]),

@@ -35,7 +35,7 @@ KINDS = {
     "not_saving": Kind(
         "critical",
         "New frames cannot be saved",
-        "Frames that the detector takes now are lost within seconds. Earlier ones are still on disk.",
+        "New frames wait in memory for about a minute at most, and are then lost. Earlier ones are still on disk.",
         "Close the shutter. Start the nodes that are down, or free their disks.",
         saving="No, new frames are not saved",
     ),
@@ -121,7 +121,7 @@ KINDS = {
     ),
     "archive_unreachable": Kind(
         "warning",
-        "The archive is out of reach",
+        "The archive is not taking frames",
         "Frames are saved twice at the beamline, but its disks fill up meanwhile.",
         f"Check the link to the compute centre, and the archive nodes. {_SUPPORT}",
         "link: ",

@@ -75,7 +75,12 @@ def _of_nodes(nodes: Sequence[NodeReport]) -> Iterator[Cause]:
             )
     for node in nodes:
         for alarm in node.alarms:
-            yield code_of(alarm) or _CODE_BY_ROLE.get(node.role, "other"), f"{node.name}: {alarm}"
+            code = code_of(alarm) or _CODE_BY_ROLE.get(node.role, "other")
+            # An archive node without a partner raises the same alarm as an edge node.
+            yield (
+                "archive_unreachable" if (code, node.role) == ("edge_down", "archive") else code,
+                f"{node.name}: {alarm}",
+            )
 
 
 def _code_of_silence(role: str, has_standby: bool) -> str:
