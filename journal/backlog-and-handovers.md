@@ -20,6 +20,9 @@ Two epochs were woken for backfill every half second, which capped a backlog at 
 Measured with an earlier form of `benchmarks/ledger/many_epochs.py`, on four cores that another cluster shared, one run: the outcomes of 2,400 epochs were saved within seconds.
 All were final after 117 s. Results were fresh 99.1% of that time, and at most 1.16 s old. There is no such run without the change. It has no broker, so it does not show what waking more epochs gains.
 
+**Three epochs a fold were too many for a slow machine.** Folds followed each other without a commit between them, and each commit then worked out six results. In virtual time, with 80 ms to judge
+an epoch, results came up to 3.3 s apart. The backlog's folds now get a third of the time, and a commit spends 25 ms on older epochs. The longest gap is then 0.45 s.
+
 ## The lease
 
 A ledger that had lost the lease for being late was patient for 30 s, and was then believed again because a standby has less to do. Now its patience
