@@ -45,6 +45,12 @@ WARM_UP_HZ, WARM_UP_S = 50, 10
 FINAL_WITHIN_S = 60
 
 
+def crashes_of(supervisor):
+    """The last words of each process that has crashed, with the last traceback in its log."""
+    logs = ((*it, supervisor.log_of(it[0]).read_text()) for it in supervisor.crashes)
+    return "\n".join(f"{name}: {words}\n{log.rpartition('Traceback')[2][:4000]}" for name, words, log in logs)
+
+
 def counted(cluster):
     """Frames included and captured, hits and indexed hits. None until every epoch is final."""
     with connect(f"http://{cluster.nodes('api')[0].address}") as client:
@@ -62,7 +68,7 @@ async def measure(path, socket, detector, simplon, options):
             with suppress(Unreachable):
                 gauges = (await caller.call(HealthRequest(), Health, timeout_s=5)).gauges
                 if gauges["frames_lost_total"] or supervisor.crashes:
-                    raise SystemExit(f"frames were lost: {gauges} {supervisor.crashes}")
+                    raise SystemExit(f"frames were lost: {gauges} {crashes_of(supervisor)}")
                 if gauges["frames_saved_total"] == len(detector.sent):
                     return time.monotonic(), seconds_so_far(supervisor, [os.getpid()]), len(detector.sent)
             await asyncio.sleep(0.02)

@@ -40,7 +40,7 @@ from beamloop.net.health import Health, HealthRequest
 from beamloop.science.pixels import MASKED, decompress
 from beamloop.science.reducer import reducer_for
 from beamloop.storage.offline import read_folder
-from benchmarks.edge.dectris_gateway import counted
+from benchmarks.edge.dectris_gateway import counted, crashes_of
 from benchmarks.edge.gateway_costs import children_of, print_costs, seconds_so_far
 from benchmarks.edge.jungfrau_mock import N_BLANKS, be_port, detector_of, simulate
 
@@ -131,7 +131,7 @@ async def measure(path, addresses, modules, places, options):
             results = client.epochs()
         steady = sum(result.edge.coverage.captured for result in results if result.kind == "steady")
         if len(supervisor.crashes) > kinds.count("gateway"):
-            raise SystemExit(f"processes crashed: {supervisor.crashes}")
+            raise SystemExit(f"processes crashed: {crashes_of(supervisor)}")
     print("With the warm-up, the results count {} of {} frames and {} hits, with {} indexed.".format(*counts))
     print(f"{steady} of those frames lie in steady epochs.")
     if counts[1] != WARM_UP_HZ * WARM_UP_S + len(places) or len({it.run for it in results}) != 2:

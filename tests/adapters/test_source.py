@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from beamloop.adapters.gateway.messages import End, Image, Start
+from beamloop.adapters.source.copying import Copier
 from beamloop.adapters.source.frames import Runs
 from beamloop.adapters.source.knobs import PlainKnobs
 from beamloop.api.client.client import connect
@@ -36,13 +37,13 @@ INSTRUMENT = InstrumentConfig("gateway:1", "gateway:2", {"jet_um": KnobConfig((-
 PIXELS = np.zeros((2, 2), np.uint16)
 
 
-def messages_of(*items, stream_delay_s=0.1):
+def messages_of(*items, stream_delay_s=0.1, n_copiers=1):
     detector, tags = (
         DetectorConfig("", 100, stream_delay_s=stream_delay_s),
         TagsConfig(("off", "on"), "sender"),
     )
     cluster = SimpleNamespace(detector=detector, tags=tags, values={"pulse_id": "int", "x_mm": "float"})
-    runs = Runs(cluster, "source")
+    runs = Runs(cluster, "source", Copier(n_copiers))
     return [message for item in items for message in runs.messages(item, 0.0)]
 
 
@@ -107,7 +108,7 @@ def test_an_item_of_another_form_is_refused(item):
 @pytest.mark.parametrize(("dtype", "turned"), [(">i4", True), ("<i4", False)])
 def test_a_large_frame_is_copied_whole_and_in_this_machine_s_byte_order(dtype, turned):
     pixels = np.arange(1 + 2051 * 1030, dtype=dtype)[1:].reshape(1030, 2051)
-    _, image = messages_of((1, pixels := pixels.T if turned else pixels))
+    _, image = messages_of((1, pixels := pixels.T if turned else pixels), n_copiers=3)
     assert (image.pixels.dtype, image.pixels.flags.c_contiguous) == (np.int32, True)
     assert np.array_equal(image.pixels, pixels)
     assert pixels.flags.writeable

@@ -44,7 +44,7 @@ def gateway(
     buffer_gib: Annotated[
         float | None,
         typer.Option(
-            min=0.01, help="The most unsaved frames that it holds. By default 4, or a JUNGFRAU's second."
+            min=0.01, help="The most unsaved frames that it holds. By default 4, or 2 s of a JUNGFRAU."
         ),
     ] = None,
     cores: Annotated[

@@ -78,7 +78,9 @@ def run_gateway(
     stride = len(counters := cluster.instrument.counters)
     frame_bytes, rate_hz = 2 * rows * columns, cluster.detector.rate_hz / stride
     memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
-    buffer_bytes = buffer_gib * 2**30 if buffer_gib else max(min(frame_bytes * rate_hz, memory / 4), 4 << 30)
+    buffer_bytes = (
+        buffer_gib * 2**30 if buffer_gib else max(min(_USUAL_S * frame_bytes * rate_hz, memory / 4), 4 << 30)
+    )
     n_slots = max(int(_RING_SHARE * buffer_bytes / frame_bytes), _LEAST_SLOTS)
     usual_slots = min(max(math.ceil(_USUAL_S * rate_hz), _LEAST_USUAL_SLOTS), n_slots)
     layout = Layout(len(addresses), rows // len(addresses), n_slots, usual_slots, stride=stride)
