@@ -32,6 +32,8 @@ Blanks of a water ring, on one core of a busy AMD EPYC, in turn with a calibrati
 
 Each frame now takes a call of its own, and its constants come from memory, where those of one cell stay in the cache. The two causes were not timed apart.
 
+An export of replayed bursts has each hit's exact photons, its cell as `slot`, and the calibration (`tests/adapters/test_burst_files.py`).
+
 ## Not done
 
 - A drift within a module is not tracked. Each cell would need its own measurement and its own copy of the pedestal, which would hold a lane's thread for about 20 s with 16 cells.

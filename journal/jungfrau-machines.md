@@ -23,4 +23,6 @@ A machine that is dead costs each start up to 0.25 s of waiting, and no frame.
 
 The first test had an acquisition of two frames on three machines, with the next 0.2 s later. The third machine took the next for the same one, so both shared a run. Nothing in the headers tells them apart, and no shot was lost or doubled. The test now leaves 1.2 s there.
 
-It has run only in virtual time, with three machines: `tests/adapters/test_jungfrau_turns.py`.
+Two gateways have run as real processes on one machine of 32 cores: `benchmarks.edge.jungfrau_gateway --rate 1500 --seconds 32 --machines 2 --kill port,lane_process,gateway`.
+They made one run that counts all 48,000 frames as captured, and no stored hit was wrong. The killed gateway's frames were missing for the last 8 s, since it saved nothing more before the end.
+The tests in virtual time found that [a dead machine held up the others](bugs/N2560-a-dead-machine-held-up-the-next-acquisition.md).

@@ -19,13 +19,14 @@ Receiving half a module takes 120 to 127 µs from a sender with large pages, so 
 | A table under a lock | A port that is paused with the lock stops all the others. Not built |
 | Only `number % slots` | Numbers can fall, so a backlog of short acquisitions would collide in an empty ring |
 | A ring for each port, and a copy | A third pass over every byte |
-| **`number % slots` if that is free, or else any slot** | Chosen. Ports nearly always agree, and a lane copies the parts together if they do not |
+| `number % slots` if that is free, or else any slot | The first build. In an overload the usual slot is often lent, and ports then disagreed |
+| **The first port chooses so, and notes its choice for the others** | Chosen. It needs no lock: if two choose at once and differ, a lane copies the parts together |
 
 So no process waits for another, and no stamp needs checking. A cell has one writer, which a file lock makes sure of, and is never written to while it is lent. The ring dies with the coordinator.
 
 **The lanes are the DECTRIS gateway's receivers.** They ask for batches, and each request names the batches that are still in use. So the first request of a restarted lane frees all that the dead one had.
 
-**In an overload, frames are skipped by number before they arrive.** The kernel then discards their pixels without a copy, and every port skips the same ones.
+**In an overload, that first port skips the frame before it has read a pixel.** The others follow, and the kernel discards the pixels without a copy.
 
 **Steady stretches skip the joiner's rules.** CPU for a frame's 16 reports, on a busy machine, with about 20 µs of the test's own:
 
@@ -52,28 +53,67 @@ The mock was a third of the load. It lent its pixels from shared memory, whose s
 | `send`, with a copy | 208 | 120 |
 | `sendfile` from a file, as now | 129 | 127 |
 
-## Where it stands
+## From 1,500 to 2,200 frames/s
 
-These are single runs of 12 to 20 s on a quiet machine of 32 cores, with every frame checked. The mock takes 5 to 7 of those cores.
+The first build saved all of 1,500 frames/s, 1,523 of 2,200, and 162 of 3,000. Its ports took 5.9 ms a frame, and the mock 4.5.
+A larger receive buffer and these changes were then timed together on the quiet machine. Each one's own gain comes from a busy Ice Lake core, in µs for half a module:
 
-| Offered | Saved whole | CPU ms for each saved frame: ports, lanes, mock |
+| Change | Before | After |
 |---|---|---|
-| 4M, 2% hits, 1,500/s, ten lanes | All, the last 0.09 s after the end | 5.8, 3.4, 3.5 |
-| The same at 2,200/s, five lanes | 1,523/s. The rest is listed, but for 437 frames that were saved without some port | 5.9, 3.4, 4.5 |
-| The same, ten lanes | 1,434/s | 6.4, 3.4, 4.8 |
-| The same at 3,000/s | **162/s** | 21, 5.7, 24 |
-| 4M, 30% hits, 1,100/s, ten lanes | 96.7%, on a host that was busy. An earlier build with five lanes saved all for 15 s, but ended 1.1 s behind | 7.4, 6.6, 3.8 |
-| 16M on 32 ports, 60% hits, 120/s, before the last changes | All, but 65 frames of the warm-up found the ring full | 36, 27, 16 |
+| The mock sends with CUBIC, Linux's usual choice. This machine's default is BBR, which paces by timers | 167, and 194 at full speed | 123, and 48 |
+| Stale packets are told by four cache lines of a packet, not by sixteen | 44 to 68 | 26 |
+| Ports that are known to be in step look for flashes in 200 frames a second | 65 to 100 | A tenth of that |
+| The ring has huge pages: receiving | 225, 234 | 246, 272. No gain |
+| The same: reducing a whole frame | 2,730, 2,700, 2,710 | 2,540, 2,500, 2,460 |
 
-So the target of 2,200 is missed, and twice the capacity still collapses. A port costs three times its roofline.
+The mock's `splice` through a pipe of 1 MB was a tenth cheaper than `sendfile`, which is within the noise, and was not kept.
 
-In the overloads, each port and its mock together used about one core while others stood idle, as if they took turns. On loopback the receive buffer had stayed at 1.4 MB, and a port is woken by 1 MB.
-The port now grows the buffer. **That came after these runs, and its gain is not measured.** Once a port cannot even discard fast enough, slsReceiver drops other frames for each port, and few are whole.
+## Overload
+
+With those changes, 3,000 offered still gave 864 frames/s, while 14 cores stood idle. The coordinator used 0.86 of its core. We read the code to find out why, and did not trace it:
+
+1. It joined frames only while a lane was asking, and 64 at a time, skipped ones included. Busy lanes ask seldom.
+2. After 0.15 s without a request, all waiting reports went through the rules, at three times the cost. That made it later still.
+3. It told the ports which numbers to skip only once a tick. So a late coordinator let the ring fill, and each port then lacked room for other frames.
+
+Now it joins whatever has come, and the ports decide on skips themselves, by one limit that it sets. A slow port keeps frames waiting in the ring, so the same limit relieves it.
+A controller that measured each port's lag from its timestamps was worked out on paper and dropped. It could not tell a slow port from a narrow link, or from a backlog after a pause, without three more rules.
+
+## Where the time goes
+
+These are single runs of a 4M on 16 ports with 2% hits, on 32 virtual cores of a Zen 3, with every frame checked. [Performance](../docs/reference/performance.md) has the current figures.
+
+| Offered | Before the change above | After it |
+|---|---|---|
+| 2,200/s | All in one run. 1,246/s in one whose host withheld 87 core-seconds | 99.2% over 30 s, with 15 core-seconds withheld. The default buffer has since been doubled |
+| 3,000/s | 864/s | 1,976/s, and about 2,130 from the fifth second on |
+| 4,400/s, twice what a JUNGFRAU can send | Not run | 1,041/s, and about 1,950 from the eighth second on. Until the ring first filled, the ports fell behind and the mock dropped frames |
+
+| CPU ms a frame at 2,200/s | User | Kernel | Least on an idle core |
+|---|---|---|---|
+| Ports | 2.0 | 2.9 | 2.0 |
+| Lanes | 3.1 | 0.1 | 1.9 |
+| Coordinator | 0.2 | 0.0 | |
+| The mock | 0.4 | 1.6 | |
+| Edge nodes and other roles | 1.4 | 0.4 | |
+
+That is 12 ms, or 26.5 cores. Two things stand in the way of more:
+
+- **Memory.** A frame is read from the mock's file, fetched and written in the ring, and read by a lane with 4 MB of constants: about 36 MB, or 80 GB/s.
+  The lanes take 1.8 ms a frame at 1,500 frames/s and 3.1 at 2,200, for the same work. Cores that share their execution units would show the same, and the two were not told apart.
+- **The scheduler.** 5.5 cores stood idle while the lanes' threads were queued for 7.7 ms a frame. The DECTRIS gateway shows the same. This machine's kernel starts with `sched_vcpu_pack`, which by its name packs threads onto few cores.
 
 ## A user's source
 
-`benchmarks.edge.source_gateway` gave 686 frames/s of 8 MB, which is 55% of a hand-written lane's 1,241. The copy on the generator's thread was suspected, and was shared among four threads.
-That gave 550 against the lane's 1,391, so it was taken out again. The cause is not known.
+The generator's one thread copies each frame, and a hand-written lane only hashes it. Frames of 8 MB on the quiet machine, in single runs:
+
+| Copy | Frames/s | Of the lane's |
+|---|---|---|
+| numpy's | 686, 720 | 55%, 53% |
+| Shared among four threads of a pool, each of which needs the interpreter | 550 | 40% |
+| Past the caches, with larger batches and shorter turns of the interpreter | 770 | 62% |
+
+So the helpers now sleep and wake inside a kernel. Not copying at all was rejected: nothing shows that a generator will leave a view of its buffer alone.
 
 ## The real slsReceiver
 
