@@ -112,7 +112,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
 | N699 | S | open |
 | [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | beyond fixing |
-| [N701](N701-modules-of-different-shots.md) | 1 | open |
+| [N701](N701-modules-of-different-shots.md) | L | open |
 | [N702](N702-dead-module-stops-verdicts.md) | 3 | fixed |
 | [N703](N703-dead-gateway-loses-its-buffer.md) | L | beyond fixing |
 | [N704](N704-backlog-from-the-first-image.md) | L | beyond fixing |
@@ -477,6 +477,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
 | [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |
 | [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
+| [N2560](N2560-a-dead-machine-held-up-the-next-acquisition.md) | 2 | fixed |
+| [N2561](N2561-an-overloaded-jungfrau-gateway-collapsed.md) | 2 | fixed |
 | [N2580](N2580-an-agent-read-all-saved-results-at-each-start.md) | 2 | fixed |
 | [N2581](N2581-a-fold-that-failed-during-a-question-was-passed-over.md) | 2 | fixed |
 | [N2582](N2582-each-connection-kept-its-call-numbers.md) | 3 | fixed |
