@@ -455,6 +455,24 @@ async def test_a_bad_message_raises_an_alarm_and_the_stream_goes_on(hutch, messa
 
 
 @in_hutch
+async def test_each_frame_is_offered_with_its_pulse_id_and_without_a_port_of_another_pulse(
+    hutch, monkeypatch
+):
+    offer, offered = Lane.offer, {}
+
+    def note_values(lane, run, info, pixels, *, values, **others):
+        offered.update(zip(info["frame"].tolist(), values["pulse_id"], strict=True))
+        offer(lane, run, info, pixels, **others)
+
+    monkeypatch.setattr(Lane, "offer", note_values)
+    await hutch.acquire(20, how=lambda index, port: {"detSpec1": 2**62 + index + (port == 1 and index >= 10)})
+    assert await hutch.counts_when_final() == [[20, 20]]
+    assert offered == {index: 2**62 + index for index in range(20)}
+    assert hutch.masked == dict.fromkeys(range(10, 20), whole(1))
+    assert "pulse id differs" in hutch.warnings
+
+
+@in_hutch
 async def test_a_full_buffer_costs_whole_frames_which_are_listed_as_missing(hutch):
     await hutch.acquire(5)
     await asyncio.sleep(1)

@@ -14,9 +14,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from beamloop.adapters.gateway.lateness import QUIET_S
 from beamloop.adapters.gateway.messages import End, Image, Start
 from beamloop.adapters.source.copying import Copier
-from beamloop.adapters.source.frames import Runs
+from beamloop.adapters.source.frames import GeneratorSource, Runs
 from beamloop.adapters.source.knobs import PlainKnobs
 from beamloop.api.client.client import connect
 from beamloop.config.cluster import Cluster
@@ -30,6 +31,7 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError, InputError, Refused
 from beamloop.model.records import NO_TAG
 from beamloop.science.geometry import tiled_geometry
+from beamloop.sim.virtual import World
 from tests.adapters import facility
 
 PAGE = Path(__file__).parents[2] / "docs/how-to/any-source.md"
@@ -113,6 +115,19 @@ def test_a_large_frame_is_copied_whole_and_in_this_machine_s_byte_order(dtype, t
     assert np.array_equal(image.pixels, pixels)
     assert pixels.flags.writeable
     assert not np.shares_memory(image.pixels, pixels)
+
+
+@pytest.mark.parametrize("n_receivers", [1, 64])
+def test_each_receiver_has_its_turn_before_the_counter_misses_it(n_receivers):
+    world, cluster = World(0), SimpleNamespace(detector=None, tags=TagsConfig(), values={})
+    host = SimpleNamespace(random=world.random, now=world.now)
+
+    async def fetch_all():
+        source, began = GeneratorSource(host, cluster, list, Copier(), n_receivers), world.now()
+        await asyncio.gather(*(source.fetch() for _ in range(n_receivers)))
+        assert world.now() - began < QUIET_S / 2
+
+    world.run(fetch_all())
 
 
 def test_a_source_must_say_how_late_it_can_be():

@@ -24,6 +24,7 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 _GATHER_S, _LOOKS = 0.012, 2  # Each batch has a cost, whatever it holds.
+_ROUND_S = 0.1  # Each receiver has its turn within this. The counter takes one that is silent to be held up.
 _QUEUED_BYTES, _QUEUED_MESSAGES = 256 << 20, 4096
 _MOST_FRAMES = 1 << 40
 _FORM = "The source must yield (frame number, pixels) or (frame number, pixels, values)"
@@ -124,7 +125,12 @@ class GeneratorSource:
     """All receivers fetch from it. It calls `function` at the first fetch."""
 
     def __init__(
-        self, host: Host, cluster: Cluster, function: Callable[[], Iterable[Any]], copier: Copier
+        self,
+        host: Host,
+        cluster: Cluster,
+        function: Callable[[], Iterable[Any]],
+        copier: Copier,
+        n_receivers: int,
     ) -> None:
         self._host, self._function = host, function
         self._runs = Runs(cluster, f"source-{host.random.getrandbits(62):x}", copier)
@@ -134,7 +140,7 @@ class GeneratorSource:
         self._queued_bytes = 0
         self._hung_up = False
         self._failure: BeamloopError | None = None
-        self._turn = asyncio.Lock()
+        self._turn, self._gather_s = asyncio.Lock(), min(_GATHER_S, _ROUND_S / n_receivers)
 
     def hang_up(self) -> None:
         """The run ends here, since the next start of the gateway begins another."""
@@ -147,7 +153,7 @@ class GeneratorSource:
             self._thread.start()
         async with self._turn:  # Receivers that gathered side by side would each get a few frames only.
             for _ in range(_LOOKS):
-                await asyncio.sleep(0 if self._is_full() else _GATHER_S / _LOOKS)
+                await asyncio.sleep(0 if self._is_full() else self._gather_s / _LOOKS)
         with self._room:
             batch, self._queued, self._queued_bytes = self._queued, [], 0
             self._room.notify()

@@ -46,7 +46,7 @@ def run_gateway(
         return ClockReading(host.unix_time(), 1e-6)
 
     async def program() -> None:
-        source = GeneratorSource(host, cluster, generator, copier)
+        source = GeneratorSource(host, cluster, generator, copier, n_lanes)
         async with serving.alongside(source.watch(), *[_serve(cluster, plain_knobs)] if plain_knobs else []):
             await serving.run(
                 host,
