@@ -212,6 +212,12 @@ def test_after_an_outage_it_says_what_was_lost_until_somebody_acknowledges_it(lo
         now = await night.situation()
         assert [it.loss for it in now.past if it.code == "outage"] == [Loss(RATE_HZ * lost_s, 0)]
         assert (now.aftermath.detail == "Nothing was lost.") == (not lost_s)
+        night.states["edge1"] = "silent"
+        await night.seconds_until(["edge_down"])
+        assert bool((await night.situation()).aftermath) == bool(lost_s)
+        night.states["edge1"] = "ready"
+        await night.seconds_until([])
+        await asyncio.sleep(2)
         night.watchers["a"].acknowledge(1e12)
         await asyncio.sleep(2)
         assert [(it.past, it.aftermath) for it in [await night.situation(name) for name in "ab"]] == [

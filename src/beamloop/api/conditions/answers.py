@@ -27,17 +27,20 @@ def action_answer(conditions: Sequence[Condition]) -> Answer:
     return Answer(worst.severity, f"{opening} {worst.title}", " ".join([*silent, worst.action]))
 
 
-def aftermath_of(events: Sequence[Event]) -> Answer | None:
+def aftermath_of(events: Sequence[Event], *, is_at_risk: bool) -> Answer | None:
+    """Good news of an earlier outage is held back while data are at risk again."""
     losses = [event.loss for event in events if event.code == OUTAGE]
     if not losses:
         return None
-    outages = "An outage has" if len(losses) == 1 else f"{len(losses):,} outages have"
+    outages = "An earlier outage has" if len(losses) == 1 else f"{len(losses):,} earlier outages have"
     known = [loss for loss in losses if loss]
     # Several outages may have touched one epoch, and then count the same hits.
     total = Loss(sum(it.frames for it in known), max((it.hits_without_pixels for it in known), default=0))
     if total != Loss(0, 0):
         return Answer("warning", f"{outages} ended.", loss_text(total))
-    return Answer("ok", f"{outages} ended.", loss_text(total if all(losses) else None))
+    return (
+        None if is_at_risk else Answer("ok", f"{outages} ended.", loss_text(total if all(losses) else None))
+    )
 
 
 def loss_text(loss: Loss | None) -> str:

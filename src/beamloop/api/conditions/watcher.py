@@ -180,7 +180,7 @@ class Watcher:
             action_answer(conditions),
             conditions,
             tuple(past[:PAST_SHOWN]),
-            aftermath_of(past),
+            aftermath_of(past, is_at_risk=self._tracker.outage is not None),
             min(self._disk_times_s, default=None),
         )
 
