@@ -103,8 +103,11 @@ def rows(folder, options):
         asyncio.run(save_all())
         result = rig.settled()
         for which in "first", "second":
+            before = cpu_times(pids := [rig.supervisor.processes[it].pid for it in ("api0", "edge0")])
             began, table = time.monotonic(), rig.client.frames(0)
+            api_s, edge_s = (it - before[pid] for pid, it in cpu_times(pids).items())
             print(f"rows: {len(table['frame']):,} in {time.monotonic() - began:.2f} s, the {which} time")
+            print(f"  The API computed for {api_s:.2f} s, and one edge node for {edge_s:.2f} s")
             assert table["hit"].sum() == result.edge.hits and table["indexed"].sum() == result.remote.indexed
             assert all(
                 np.array_equal(table[name], it) for name, it in eight_of(np.arange(options.rows)).items()

@@ -41,7 +41,7 @@ def export(
     ] = False,
     every: Annotated[
         float, typer.Option(min=1, max=86_400, help="With --follow: seconds between parts.")
-    ] = 15,
+    ] = 10,
     on_part: Annotated[
         str, typer.Option(metavar="COMMAND", help="With --follow: run this for each part. {} is its folder.")
     ] = "",

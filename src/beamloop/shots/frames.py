@@ -1,5 +1,6 @@
 """A stretch of one epoch's frames as a table, read from the edge nodes and counted by the ledger's rules."""
 
+import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Mapping
@@ -53,7 +54,7 @@ class EdgeLogs:
         self.host, self._cluster = host, cluster
         self._edges: list[Node] = []
         self._ranges = RangeReader(host, [])
-        self._probed_at = -math.inf
+        self._probed_at, self._probing = -math.inf, asyncio.Lock()
 
     async def reader(self) -> RangeReader:
         """It follows the nodes that are added and retired, and now and then tries the silent ones again."""
@@ -62,9 +63,10 @@ class EdgeLogs:
             self._ranges.close()
             self._edges, self._ranges = edges, RangeReader(self.host, edges, patient=True)
             self._probed_at = -math.inf
-        if self.host.now() > self._probed_at + PROBE_EVERY_S:
-            self._probed_at = self.host.now()
-            await self._ranges.probe()
+        async with self._probing:
+            if self.host.now() > self._probed_at + PROBE_EVERY_S:
+                self._probed_at = self.host.now()
+                await self._ranges.probe()
         return self._ranges
 
     def require_enough(self) -> None:

@@ -1,6 +1,7 @@
 """Answers an API process's questions about single shots. It does nothing while nobody asks."""
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
@@ -22,8 +23,10 @@ from beamloop.shots.bins import parse_bins
 from beamloop.shots.frames import ROW_COLUMNS, STRETCH_FRAMES, EdgeLogs, Stretch
 from beamloop.shots.maps import Survey
 from beamloop.storage.client import LogClient
+from beamloop.storage.hedge import abandon
 
 MOST_FRAMES_AN_EPOCH = 1 << 32  # An epoch with more spans a leap of the counter.
+STRETCHES_AT_ONCE = 2  # Of all tables. The edge nodes read one while this process counts the other.
 SURVEYS_KEPT, SURVEY_KEPT_S = 4, 60.0
 
 SurveyKey = tuple[
@@ -38,8 +41,8 @@ class Shots:
         self._classifier = reader_for(cluster)
         self._classifier.geometries = self.epoch_map.geometries
         self._log = LogClient(host, cluster.nodes("edge"))
-        # One stretch of a table is read at a time, and one map beside it, so that viewers of results do not wait.
-        self._table_logs, self._table_turn = EdgeLogs(host, cluster), asyncio.Lock()
+        # Few stretches are read at a time, and one map beside them, so that viewers of results do not wait.
+        self._table_logs, self._table_turn = EdgeLogs(host, cluster), asyncio.Semaphore(STRETCHES_AT_ONCE)
         self._map_logs, self._map_turn = EdgeLogs(host, cluster), asyncio.Lock()
         self._surveys: dict[
             SurveyKey, tuple[Survey, asyncio.TimerHandle]
@@ -76,13 +79,25 @@ class Shots:
                 raise InputError(
                     f"The frame counter leapt in epoch {epoch.number}. Ask for a range of its frames."
                 )
-        for epoch, first, end in [it for it in spans if it[1] < it[2]] or spans[:1]:
-            for start in range(first, max(end, first + 1), STRETCH_FRAMES):
-                stretch = Stretch(epoch, start, self._classifier, self._cluster.values)
-                async with self._table_turn:
-                    await stretch.update(self._table_logs, min(start + STRETCH_FRAMES, max(end, start)))
-                columns = {name: (it.dtype.str, it.tobytes()) for name, it in stretch.columns.items()}
-                yield FramePiece(epoch.number, epoch.run, epoch.tagging.labels, columns)
+        reading: deque[asyncio.Task[FramePiece]] = deque()
+        try:
+            for epoch, first, end in [it for it in spans if it[1] < it[2]] or spans[:1]:
+                for start in range(first, max(end, first + 1), STRETCH_FRAMES):
+                    reading.append(asyncio.create_task(self._piece(epoch, start, max(end, start))))
+                    if len(reading) >= STRETCHES_AT_ONCE:
+                        yield await reading.popleft()
+            while reading:
+                yield await reading.popleft()
+        finally:
+            for task in reading:
+                abandon(task)
+
+    async def _piece(self, epoch: Epoch, first_frame: int, end_frame: int) -> FramePiece:
+        async with self._table_turn:
+            stretch = Stretch(epoch, first_frame, self._classifier, self._cluster.values)
+            await stretch.update(self._table_logs, min(first_frame + STRETCH_FRAMES, end_frame))
+        columns = {name: (it.dtype.str, it.tobytes()) for name, it in stretch.columns.items()}
+        return FramePiece(epoch.number, epoch.run, epoch.tagging.labels, columns)
 
     async def map(self, key: SurveyKey, epochs: Sequence[Epoch], bins: Sequence[str]) -> ShotMap:
         names, parsed = key[0], [parse_bins(it) for it in bins]

@@ -33,9 +33,9 @@ from beamloop.model.records import BatchId, Kind, RowFlag, Table
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 
-EVERY_S = 15.0
+EVERY_S = 10.0
 SETTLE_SHARE = (
-    1 / 3
+    1 / 2
 )  # Of the time between two parts. New hits wait so long for their lattices and later values.
 MOST_HITS = 50_000  # In one part.
 MOST_BATCHES_WAITING = 100_000  # A backlog is read a little at a time.
