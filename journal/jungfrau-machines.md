@@ -25,4 +25,5 @@ The first test had an acquisition of two frames on three machines, with the next
 
 Two gateways have run as real processes on one machine of 32 cores: `benchmarks.edge.jungfrau_gateway --rate 1500 --seconds 32 --machines 2 --kill port,lane_process,gateway`.
 They made one run that counts all 48,000 frames as captured, and no stored hit was wrong. The killed gateway's frames were missing for the last 8 s, since it saved nothing more before the end.
+In a run at 60 frames/s on busy cores, it rejoined the run after about 18 s.
 The tests in virtual time found that [a dead machine held up the others](bugs/N2560-a-dead-machine-held-up-the-next-acquisition.md).
