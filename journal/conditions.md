@@ -53,6 +53,25 @@ At first each question read every decision unless the newest 500 filled the answ
 With 108,000 decisions that took 1.8 s of processor time, 0.55 s of it without a break, which would have made results stale (a busy machine).
 An API process now keeps the newest 1,000 entries, and unpacks old decisions only if it has missed some, one bucket at a time.
 
+## Against a real Prometheus
+
+`python -m benchmarks.viewing.alerts`, with the shipped rules, at 500 frames a second. These are three single runs on three or four cores of a busy machine, while the rules were still being changed.
+The seconds run from the fault, or from its cure, to the change of the alert.
+
+| Fault | Fired after | Cleared after |
+|---|---|---|
+| The jet stops | 6.5; never (see below); 6.8 | 5.5; 4.8 |
+| `min_peaks=500` | 5.3; 4.6; 5.4 | 4.5; 3.7; 4.3 |
+| An edge node is killed | 4.3; 3.3; 3.3 | 9.6; 6.9; 15.7, each with the node's start |
+| An archive node is killed | 3.6; 4.3 | 7.4; 9.7, each with the node's start |
+| The link goes down, and small disks fill | 10.7; 10.0 | 5.8; 12.6 |
+
+The disk is the slow one, and misses the aim of 10 s. The edge node's own forecast rests on the last 10 s of growth, and the condition's 2 s and Prometheus' 2 s come on top.
+In the first run the disks were too large to raise it at all.
+
+A healthy run of ten minutes could not be had on that machine. In the attempt, other work starved the cluster, and the conditions rightly said so.
+They gave 938 frames as not saved, which was the ledger's count.
+
 ## Wrong guesses
 
 - The dead jet was at first judged only while results were fresh. On an overloaded machine they were stale for all of a 20 s drop-out, and the rule never fired.
