@@ -30,6 +30,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [The first start on two cores](first-start.md)
 - [Constants for each storage cell](bursts.md)
 - [What a hit costs the reducer](cost-of-a-hit.md)
+- [The lane at the limit](the-lane-at-the-limit.md)
 
 ## Sending frames
 
