@@ -55,10 +55,38 @@ The benchmark ran three times for each version, in turn, on a busy AMD EPYC. Eac
 **The last row is no gain that we can explain.** None of the kept changes reaches a simulated hit, and the plain read was 15% quicker in the later runs too. So about that much of every row may be the machine.
 The aim of a coder twice as fast was missed.
 
+## A second try, by counting instructions
+
+With every core busy, the samples fall on every fourth instruction alike, so the loops are bound by their number of instructions. `tools/hot_loops.py` shows them.
+The earlier count of 36 operations was for AVX-512. With AVX2, as on Zen 3, a hit took about 450 instructions for 32 pixels, and rANS 172 of them.
+
+| Change | Before | After |
+|---|---|---|
+| rANS in one loop, on a quotient that is rounded to nearest. AVX2 divides, and needs no table of reciprocals | 2.32 ms with AVX2; 1.03 with AVX-512 | 1.89; 0.88 |
+| The same in two loops, as before; and AVX-512 with division. Neither was kept | | 2.17; 1.15 |
+| Calibration finds its doubts by saturating subtraction, with no branch | About 90 instructions | 71 |
+| Symbols are numbered so that one unsigned minimum finds the escapes, and come straight from the band | 0.68 ms | 0.49 |
+| Pixels that are always masked are counted side by side | 0.9 ms | About 0.15 |
+
+The first two rows are the fastest of 60 turns in one process, from the cache. The others are from profiles with AVX2. All are from a busy Ice Lake core.
+The digest of every case in the benchmark stayed the same. On one quiet Zen 3 core, in turn, a simulated hit took **7.66, 7.39 and 7.45 ms before, and 6.50, 6.84 and 6.38 after.**
+That includes [sealing blobs without the GIL](the-lane-at-the-limit.md#the-gil). We had hoped for twice that gain.
+
+| A hit on that core, ms | The limit | Measured |
+|---|---|---|
+| Finding peaks | 0.7: the sieve's 16 cycles for 32 pixels. Reading the frame takes 0.37 | 1.5 to 1.6 |
+| Coding | 2.3: 16 cycles to calibrate and 38 for rANS | 4.9 to 5.2, with tables, hidden pixels and Python |
+
+The cycles are llvm-mca's for today's loops, at 3.1 GHz. So a hit is at 2.2 times the limit of this format, and it takes half as long again once all cores are busy.
+**What stands in the way is the format.** On paper, prefix codes in vectors would take about 45 instructions in place of rANS's 130, for 3 to 4% more bytes at the usual background and far more on faint frames.
+That is about 1.8 ms of a hit's 20, and release 0.6.0 could not read the result, so it was not built.
+
+Real frames gained nothing that these runs can show. Thaumatin 0007 as words spends a quarter of its time in the search for broad spots, whose sums are in float64.
+
 ## What was not built
 
 **A native coder.** Its inner loop is already what C would give: the disassembly has no scalar work or spills to speak of. Two other ways to write the same bytes were counted on paper.
-States of 32 bits with the same division in float32 take about 39 vector operations for 32 pixels. An exact division by multiplying in 64 bits takes about 37. Today's takes 36.
+States of 32 bits with the same division in float32 take about 39 vector operations for 32 pixels. An exact division by multiplying in 64 bits takes about 37. That of the time took 36.
 The trial in C that took 3.1 ms against 5.6 had fixed tables, and so none of the sampling, and it wrote another format.
 
 **Skipping the search for broad spots in rich hits.** It would save a third of their search, but it lost 43 of 1,721 peaks in an earlier trial.

@@ -129,6 +129,7 @@ The estimate does not see that. Of about 1,400 other frames, many made to mislea
 
 The encoder does not decode what it wrote, so its one inexact step matters: it divides in float32, without fast maths, and corrects a quotient that is one short. The estimate never falls as the state rises,
 so the first and last state of each quotient bound it. All 2^31 pairs of a frequency and a quotient were tried, and the estimate was right or one short for each.
+It [now rounds to nearest](cost-of-a-hit.md#a-second-try-by-counting-instructions). The error before rounding is under 0.1, so the result is right or one over.
 Records of one frame are told apart by their time and their peaks, never by their pixels' size, so a frame that two releases reduce is still one frame.
 
 The decoder checks an XXH3 of the blob, but no bound relies on it. 60,000 forged blobs with right checksums were decoded with every array against a guard page, and none

@@ -83,3 +83,9 @@ Single quiet runs of `whole_machine` at 8,000 frames a second, of which the host
 | With that, and a niceness of 8 | 6,171 | 585 |
 
 Neither saves more, so neither was kept. At `SCHED_IDLE`, a busy run saved a third as much. That answers [the earlier trial](experiments/reducer-scheduling.patch).
+
+## What `up` says
+
+With all 32 cores busy, lanes and edge nodes took 26.1 cores for 6,885 frames a second at 2% hits, which is 3.8 ms a frame. At 60% hits they took 12.2 ms.
+`up` had used the cost of a blank on an otherwise idle machine, and so promised 11,000 frames a second there. It now takes 3.5 ms a frame and 14.5 more for a hit, and says 6,700.
+One node takes 0.9 GB/s of its own hits, since it saved 918 a second of records that were made beforehand.

@@ -1,7 +1,7 @@
 """An estimate of the rate that a machine with edge nodes can save for good, which `up` prints.
 
-The disk is timed. The processor's costs were measured on Zen 3 cores (journal/the-node-s-latency.md), and scale with
-the size of a frame.
+The disk is timed. The processor's costs were measured on Zen 3 with every core busy, and scale with the size of a
+frame (journal/the-lane-at-the-limit.md).
 """
 
 import math
@@ -19,8 +19,8 @@ from beamloop.science.geometry import geometry_for
 
 FASTEST_FRAME_S = 1e-4  # However small a frame is, its row takes a core about so long.
 # For each megapixel, in a lane and two edge nodes together.
-FRAME_CPU_S, HIT_EXTRA_CPU_S, HIT_BYTES = 0.45e-3, 4.1e-3, 0.27e6
-NODE_BYTES_PER_S = 0.45e9  # Of its own hits. One node's process takes no more, however many cores there are.
+FRAME_CPU_S, HIT_EXTRA_CPU_S, HIT_BYTES = 0.8e-3, 3.45e-3, 0.27e6
+NODE_BYTES_PER_S = 0.9e9  # Of its own hits. One node's process takes no more, however many cores there are.
 USABLE_SHARE = 0.8  # Of cores or disk. The rest allows for uneven lanes, and for the archive catching up.
 HIT_RATES = 0.02, 0.6
 PROBE_S, PROBE_STEP_BYTES, MOST_PROBE_STEPS = 0.2, 8 << 20, 8
