@@ -16,9 +16,9 @@ We had assumed that rows waited behind second copies. The kernel's counts for ea
 
 ## What was built
 
-**Pixels are paced** (`net/transport/pacing.py`). A connection that carries them reads its round trip from TCP fifty times a second. Once that shows a queue, the kernel paces it so that the queue stays at 20 ms.
-Rows, commands and the ledgers' connections are not paced, so they take what they need. Pulls aim at 5 ms while second copies are behind, so they give way to those too.
-Copies keep at least half of what the full path gave them, and pulls a twentieth. So a delay that has another cause cannot stop either.
+**Pixels are paced** (`net/transport/pacing.py`). A connection that carries them reads its round trip from TCP fifty times a second. Once that has shown a queue for 0.4 s, the kernel paces it so that the queue stays at 20 ms.
+Rows, commands and the ledgers' connections are not paced, so they take what they need. The archive's pulls are paced in the same way, and aim at 5 ms while second copies are behind.
+Copies keep at least half of what the full path gave them, and pulls a twentieth. A delay that outlasts that half for 3 s is taken to have another cause, and is left out.
 
 **A follower gets one compressed stream** while the network is full (`storage/feed.py`). Its window is 4 MiB, so the second sight of a row costs a few bytes. The ledger's code did not change.
 
@@ -47,6 +47,15 @@ These are single runs of the audit's plan on SQLite, on eight cores of a busy ho
 | With pacing and compression | 3.7; 2.6; 2.0 | 32%; 20%; 20% | 350 |
 
 Rows then crossed the network in 0.1 to 0.3 s. The rest of those waits was in the lane, before the frames were reduced.
+
+On a quiet machine that ran three other drills at once, at 1796d3bd:
+
+| | Result |
+|---|---|
+| Four machines behind 160 Mbit/s, at five times that | Fresh 99.9%, and acknowledged pixels took 90% of the network. They were 98.9% and 75%. But 88% of the frames were counted and 71% of the hits kept a copy, where they had been 96% and 90% |
+| The audit's plan, twice, on four hardware threads each | One passed, with 1.3 s. The other failed with 22 s, and lost 38 blocks. Its record was not kept |
+
+Pacing at first began after 0.08 s of delay. A reader that waits for a core delays its acknowledgements as much, and an archive node's copies were then held to 44 MB/s on loopback.
 
 The first floor followed the lowest rate that was seen. One stall then held a node's copies to a fifth of the link for seconds, so it now follows the highest.
 In a model of one queue, pulls that aimed at 8 ms with the copies' gain still took 13% of the path after 5 s. The gain is now relative to the aim.

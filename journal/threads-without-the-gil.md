@@ -52,3 +52,47 @@ With records made beforehand, one run saved 918 hits/s, which is 2.0 GB/s writte
 
 **A wrong guess** was that a hit would also get cheaper, since a fifth of the node's time had gone into switching threads. It did not. Two hardware threads share a core, so all work costs more once the machine is full:
 the lanes' code did not change, and their cost rose by an eighth.
+
+## The other targets
+
+These are single runs on the same kind of machine, at 1796d3bd unless it says otherwise. Every one passed its checks.
+
+| Run | Hits/s a machine | Acknowledged: p50, p99 in ms | The archive behind, s |
+|---|---|---|---|
+| 8 cores, 375 offered, for 6 s (cfe99bb2) | All | 75, 226 | 0.3 |
+| The same, for 20 s | All | 125, 586 | 0.9 |
+| The same, with both nodes on one virtual disk | 280. The disk was the limit, at 1.2 GB/s | 549, 8,240 | 1.1 |
+| Four machines of 6 cores, 210 offered to each, and one node is killed | All | 77, 186 | 0.4 |
+| The same on that one disk, with 80 offered | All | 56, 100 | 0.2 |
+| 12 cores, while the host took 0.4 of them | 369 | 422, 1,891 | 1.2 |
+| 12 cores, with batches of 8 MiB in place of 2 | 518 | 429, 785 | 1.0 |
+| 12 cores, with saves of at most 8 MiB in place of 32, while the host took 0.6 | 423 | 438, 2,482 | 4.1 |
+
+Larger batches did not make a hit cheaper, and smaller saves made the loop busier. In the two slow runs, a pause of the host may have set off the [pacing](a-share-for-rows.md), which was mended afterwards. That was not proved.
+
+## Where a node's time goes, and its roofline
+
+The shares are from `perf` on a busy Ice Lake, applied to the 7 ms that a hit costs on the quiet machine. The last column is one thread of an idle machine, with every byte that must move.
+
+| For one hit of 1.08 MB, with both copies | ms | Least |
+|---|---|---|
+| Writing two files in memory, and freeing them | 2.0 | 1.3 |
+| Python, and waking threads | 1.8 | 0 |
+| TLS to the archive | 1.0 | 0.9 |
+| Receiving twice, and sending once | 1.0 | 0.6 |
+| Checksums and parity | 0.8 | 0.4 |
+| Reading for the archive and for trimming | 0.3 | 0 |
+| **In all** | **6.9** | **3.2** |
+
+So the node is at a little over twice its roofline. On a real disk a hit cost 6.0 ms, since direct writes need no fresh pages.
+
+**750 hits/s on 12 cores is missed.** It needs 15 ms a hit, and lane and node take 20. These would each save a part, and none was built:
+
+| Step | Would save, ms | Why not |
+|---|---|---|
+| Writing over the files of trimmed segments | 1.2 | Only on disks in memory, and a file's size would no longer mark its end after a crash ([one-node-s-pixel-path.md](one-node-s-pixel-path.md)) |
+| A shared ring from lane to node | 0.6 | A second way for records, for 3% |
+| Lending pages to the partner's socket | 0.3 | A buffer that is freed while a paused partner has yet to read it would raise a false alarm of corruption |
+| Taking the batch's checksum and parity while the bytes are in the cache | 0.4 | The socket's loop would have to know the format of a batch |
+
+The next ceiling is the event loop, at 0.8 to 1.3 ms a hit. Its profile is flat: apart from its system calls, no function has over 7%.
