@@ -30,8 +30,10 @@ A drill of four edge machines behind links of 160 Mbit/s, with a surge of five t
 
 One node's second copies took 9 to 17 MB/s of its 20 during the surge, and 18 afterwards. The archive took at most 2.
 
-**Cause.** Not traced. Rows have a connection of their own, but no share of the link: they wait in the same queue as pixels, and lose packets with them.
+**Cause.** Rows waited in the same queue as pixels, and lost packets with them. Each also left every node eight times, on its way to the ledgers.
 
-**Fix.** None.
+**Fix.** In part. Pixels are paced, and the ledgers get a compressed stream ([a-share-for-rows.md](../a-share-for-rows.md)). Rows now cross in 0.1 to 0.4 s.
+The audit's plan has since passed twice, failed narrowly on copies shown early once, and failed by far on four starved cores. There the lane's reducer was behind, and the network was not.
+The drill now meets four of its six targets. It counts 88% of the frames, and 71% of the hits keep a copy.
 
-**Test.** The expected failures in `tests/edge/test_narrow_network.py`.
+**Test.** The expected failures in `tests/edge/test_narrow_network.py`. `tests/net/test_pacing.py` guards the pacing.
