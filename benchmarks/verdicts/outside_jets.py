@@ -92,6 +92,17 @@ JETS = {
     "indexing wanders by 15% over 5 s": lambda r: [0.1 * wander(r, 0.5), 0.15 * wander(r, 5)],
     "clumps come and go": clumps,
     "resolution wanders by 2% over 10 s": lambda r: [0.1 * wander(r, 0.5), 0 * TIMES_S, 0.02 * wander(r, 10)],
+    "two pumps that beat": lambda r: [0.2 * (swing(r, 1.0) + swing(r, 1.12))],
+    "a slurry that settles, and is shaken each minute": lambda r: [
+        -0.015 * ((TIMES_S + r.uniform(0, 60)) % 60)
+    ],
+    "a staircase of small steps": lambda r: [0.12 * r.normal(size=1001)[spells(r.exponential(6, 1000))[0]]],
+    "indexing steps by a third": lambda r: [
+        0.1 * wander(r, 0.5),
+        0.3 * (spells(r.exponential(25, 1000))[0] % 2),
+    ],
+    "smooth, 30% over 1.5 s": lambda r: [0.3 * smooth(r, 1.5)],
+    "resolution swings by 3% in 20 s": lambda r: [0.1 * wander(r, 0.5), 0 * TIMES_S, 0.03 * swing(r, 20)],
 }
 
 # Each draws the upset of one move.
