@@ -1,6 +1,6 @@
 # N701: modules of different shots are joined
 
-**State.** Fixed where the modules have pulse ids. Without them, a module that begins a shot later is masked once hits have shown it, on one machine or several, and a warning says that the frames until then are mixed. That rest is [thought beyond fixing](../modules-out-of-step.md#what-cannot-be-noticed).
+**State.** Fixed where the modules have pulse ids. Without them, a module that begins a shot later is masked once hits have shown it, on one machine or several, and a warning says that the frames until then are mixed. That rest, about 10 to 170 mixed hits, is [beyond fixing](../modules-out-of-step.md#what-cannot-be-noticed). A second model checked that argument.
 
 **Found by.** A model. It is a known issue of 0.5.0.
 
