@@ -112,7 +112,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
 | N699 | S | open |
 | [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | beyond fixing |
-| [N701](N701-modules-of-different-shots.md) | L | open |
+| [N701](N701-modules-of-different-shots.md) | L | beyond fixing |
 | [N702](N702-dead-module-stops-verdicts.md) | 3 | fixed |
 | [N703](N703-dead-gateway-loses-its-buffer.md) | L | beyond fixing |
 | [N704](N704-backlog-from-the-first-image.md) | L | beyond fixing |
