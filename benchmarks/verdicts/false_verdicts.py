@@ -50,7 +50,7 @@ def all_cases(traces: list[Path]) -> list[Case]:
 def _moves_touch_the_jet(case: Case) -> bool:
     random = np.random.default_rng(0)
     return any(
-        it.upset or it.upset_sigma or it.restarts or it.sigma != case.start.sigma
+        it.upset or it.upset_sigma or it.restarts or it.afresh or it.sigma != case.start.sigma
         for it in (case.step(replace(case.start, hit_prob=0.1), random) for _ in range(100))
     )
 

@@ -71,6 +71,22 @@ class Jet:
         return self._random.binomial(FRAMES_A_SLICE, self._hit_rate * level * upset)
 
 
+class JetWithUpsetIndexing(Jet):
+    """Its upsets leave the hit rate alone. Twenty hits of each slice have an outcome, except in the newest slices."""
+
+    def get(self, path, _):
+        number, first = int(path.split("/")[1]), int(path.partition("=")[2])
+        random, times_s = np.random.default_rng([5, number]), np.arange(170) * SLICE_S
+        is_upset = times_s < (number > 4) * self._upset_s(number // 2 - 2) - 0.01
+        answered = 20 * (np.arange(170) % 40 < 38)
+        hits, indexed = (
+            random.binomial(FRAMES_A_SLICE, 0.2, 170),
+            random.binomial(answered, 0.7 * self._depth**is_upset),
+        )
+        columns = (it[first:].tolist() for it in (hits, np.full(170, FRAMES_A_SLICE), answered, indexed))
+        return Slices(SLICE_S, next(columns), next(columns), 0, False, *columns)
+
+
 def commission(jet):
     return Procedure(jet, plan_for("jet_um", INSTRUMENT, CURRENT, (), 39, 4.0), lambda _: None).run()
 
@@ -83,6 +99,24 @@ def test_it_finds_the_longest_upset_and_the_lag_and_comes_back_from_both_sides()
     assert 1.6 <= outcome.upset_s <= 2.0 and 0.8 <= outcome.lag_s <= 1.0
     assert set(jet.positions) == {-10.0, 0.0, 10.0} and jet.positions[-1] == 0
     assert "1 in 40" in " ".join(outcome.report) and jet.warnings[0] in outcome.report
+
+
+@pytest.mark.parametrize(
+    ("upset_s", "depth", "least_s", "most_s"),
+    [
+        (lambda move: 0.0, 1.0, 0.0, 0.0),
+        (lambda move: 1.5 * (move == 7), 0.4, 1.5, 2.2),
+        (lambda move: 1.2, 0.85, 1.2, 2.0),
+    ],
+)
+def test_an_upset_of_the_indexing_rate_alone_is_found(upset_s, depth, least_s, most_s):
+    outcome = commission(JetWithUpsetIndexing(upset_s, depth=depth))
+    assert outcome.holds and least_s <= outcome.upset_s <= most_s
+    assert "only the resolution" in " ".join(outcome.report)
+
+
+def test_it_says_so_if_no_hits_were_indexed():
+    assert "too few hits were indexed" in " ".join(commission(Jet()).report)
 
 
 def test_an_upset_that_is_too_weak_for_one_move_is_found_in_the_mean_of_all():

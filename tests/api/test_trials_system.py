@@ -92,7 +92,8 @@ def test_it_stays_at_the_winner_and_its_stays_neither_win_nor_fill_the_list(demo
 
     passing = passing_epochs({it.epoch: it.cause for it in ana.epochs()})
     assert passing >= set(range(trial.request.epoch + 1, trial.epoch))
-    assert ana.get(f"epochs/{trial.epoch}/summary")["best_epoch"] == trial.epoch
+    named = wait_until(lambda: {ana.get(f"epochs/{trial.epoch}/summary")["best_epoch"]} - {None})
+    assert named == {trial.epoch}
     command = [sys.executable, "-m", "beamloop", "epochs", "--url", demo.url]
     listed = [line.split()[0] for line in subprocess.check_output(command, text=True).splitlines()[-3:-1]]
     assert listed == [str(trial.request.epoch), str(trial.epoch)]

@@ -234,8 +234,8 @@ def test_nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_
     review = VerdictState(GRID)
     stay(review, 0, level(0.01, 10))
     stay(review, 1, level(0.01, 30), "transition")
-    hand = stay(review, 2, level(0.0175, 1))
-    verdicts = [go_on(hand, level(0.0175, 2)).verdict for _ in range(50)]
+    hand = stay(review, 2, level(0.025, 1))
+    verdicts = [go_on(hand, level(0.025, 2)).verdict for _ in range(50)]
     assert (verdicts[3].yield_, verdicts[-1].yield_) == ("undecided", "better")
     assert not any("will not help" in verdict.detail for verdict in verdicts)
 

@@ -16,7 +16,7 @@ def compiled():
 warm_up()
 warm = compiled()
 for declared_s in 0.0, 1.2:
-    jet = Setting(0.0, seconds=4, twofold_step_s=1)
+    jet = Setting(0.0, seconds=4, twofold_step_s=1, lost_hits=0.1)
     case = Case("", jet, twofold_hits, hit_probs=(0.2,), rate_hz=1000, changes_a_run=1, declared_s=declared_s)
     play(case, 0, 0, direct=True)
 print(sorted(name for name, _ in compiled() - warm), end="")

@@ -12,7 +12,7 @@ import numpy.typing as npt
 from beamloop.verdicts.jet.beliefs import UPSET_WEIGHT
 from beamloop.verdicts.jet.move_model import Grid, level_at_move
 from beamloop.verdicts.jet.steps import Counts, fit_share, log_series
-from beamloop.verdicts.jet.upset import BRIEF_S, KIND_VARIANCES, NO_UPSET, UpsetBound, decays
+from beamloop.verdicts.jet.upset import BRIEF_S, KIND_VARIANCES, NO_UPSET, UpsetBound, upset_shapes
 from beamloop.verdicts.jet.wander import JET
 from beamloop.verdicts.mixture import Floats
 
@@ -80,7 +80,7 @@ def upset_length_s(
 def _learn(counts: Counts, prior: Floats, slice_s: float) -> tuple[Floats, list[int]]:
     """The belief about the noise after these slices, and the steps among them."""
     weights = np.where(KIND_VARIANCES, UPSET_WEIGHT, 1.0)[:, None] * prior
-    shapes = decays((np.arange(len(counts.trials)) + 0.5) * slice_s)
+    shapes = upset_shapes((np.arange(len(counts.trials)) + 0.5) * slice_s)
     upsets, steps = fit_share(JET, weights, counts, [], shapes, slice_s)
     belief = (weights * upsets.likelihood).sum(axis=0)
     return belief / belief.sum(), steps

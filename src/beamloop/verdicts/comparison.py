@@ -24,7 +24,7 @@ from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Standard
 from beamloop.verdicts.evidence import QUICK_S, Evidence
 from beamloop.verdicts.explanation import Question, Words, explain
 from beamloop.verdicts.jet.levels import HORIZON_S, Levels
-from beamloop.verdicts.jet.steps import SHORTEST_PART_S, STEP_VARIANCE
+from beamloop.verdicts.jet.steps import PRIOR_WATCHED_S, SHORTEST_PART_S, STEP_VARIANCE
 from beamloop.verdicts.jet.upset import BRIEF_S
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
 from beamloop.verdicts.lessons import Lessons
@@ -36,6 +36,7 @@ from beamloop.verdicts.risk import (
     QUICK_STRICTNESS,
     STEP_FEAR,
     UNSEEN_STEP_SHARE,
+    UNSHOWN_STEPS,
     early_strictness,
 )
 from beamloop.verdicts.shams import widening
@@ -292,7 +293,11 @@ def _gap_errors(pair: Pair, *, along: bool) -> Mapping[str, Errors]:
     # No step is found that lies right beside a move.
     blind_s = unwatched_s + 2 * SHORTEST_PART_S * (pair.between.stays + 1)
     # Such a step is one chance of a false call, and not one for each look. So the early odds cover a part of its fear.
-    step = _step_errors(chance, blind_s, after, max(STEP_FEAR / early_strictness(pair.later.seconds), 1.0))
+    fear = max(STEP_FEAR / early_strictness(pair.later.seconds), 1.0)
+    step = _step_errors(chance, blind_s, after, fear)
+    if unwatched_s > BRIEF_S:  # A jet that has not stepped yet may still do so in a long move.
+        unshown = (unwatched_s - BRIEF_S) * UNSHOWN_STEPS / (after.watched_s + PRIOR_WATCHED_S)
+        step = step.fearing(fear * min(unshown, 1 - chance), STEP_VARIANCE)
     hits = Errors.around_zero(after.jet.belief, JET.walk * walk_s + unseen).plus(step)
     indexing = Errors.around_zero(after.index_rate, CRYSTALS.walk * walk_s)
     resolution = Errors.around_zero(after.resolution, CRYSTALS.walk * walk_s * RESOLUTION_WANDER**2)

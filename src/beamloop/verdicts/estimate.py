@@ -32,6 +32,8 @@ _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
 _OF_A_MOVE = np.array([(0.07, 0, 0.2), (0.41, 0.5, 0.2), (0.34, 1, 0.17), (0.14, 3.2, 0.9), (0.04, 0, 3)])
 REVERSED_WEIGHT = 0.03  # The most that may be feared of a change in the other direction than is called.
 IDLE_SHARE = 1 / 3  # Of the moves are taken to change nothing, where a chance is given.
+# The model's errors lean to the safe side, as a call needs. A chance is best calibrated with this share of them.
+CHANCE_ERRORS = 0.8
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
 _FURTHEST = 30.0  # Of a limit from the value.
@@ -159,6 +161,7 @@ class Standard:
 
     def chances(self, ratio: Estimate) -> tuple[float, float]:
         """That the truth is above 1, and that it is below. The rest is the chance that the move did nothing."""
+        ratio = ratio.blurred(CHANCE_ERRORS)
         side = ratio.below if ratio.log_value > 0 else ratio.above
         seen = math.copysign(max(abs(ratio.log_value) - side.unknown - side.scattered, 0.0), ratio.log_value)
         # What is unknown may turn out either way, so it counts as an error too.

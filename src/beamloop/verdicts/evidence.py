@@ -24,11 +24,11 @@ from beamloop.verdicts.counts.rates import hit_counts, yield_from
 from beamloop.verdicts.counts.stoppage import Stoppage
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import Standard
-from beamloop.verdicts.jet.beliefs import priors
+from beamloop.verdicts.jet.beliefs import LATE_S, priors
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
 from beamloop.verdicts.jet.reversals import Jump, find_jumps, followed_up
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S
-from beamloop.verdicts.jet.upset import BRIEF_S, NO_UPSET, UpsetBound, decays
+from beamloop.verdicts.jet.upset import BRIEF_S, NO_UPSET, UpsetBound, upset_shapes
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
@@ -148,10 +148,11 @@ def weigh(
     agreement = agreement_of(tallies, earlier.agreement)
     dispersion = max(hits.dispersion, dispersion_of(tallies, agreement))
     ages_s = (np.arange(size) - first + 0.5) * slice_s
-    whole = Stretch(tallies, sent, hits, decays(ages_s), slice_s, dispersion)
+    whole = Stretch(tallies, sent, hits, upset_shapes(ages_s), slice_s, dispersion)
     profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
     may_upset = bound.seconds > 0 or not earlier.watched_s  # Nothing is known of what began the first stay.
-    before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=may_upset)
+    is_late = bound.wait_s < LATE_S < size * slice_s
+    before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=may_upset, is_late=is_late)
     places = {step.place for step in steps if step.place < size}
 
     def learn(low: int, high: int) -> Noise:

@@ -19,6 +19,7 @@ TAGS_SHARE = 0.00125
 # A step of the jet during a move fakes a large change at once, so it gets no such discount, and is feared this much
 # more than it is expected.
 STEP_FEAR = 4.0
+UNSHOWN_STEPS = 0.6  # For that fear, a shift counts as having had this many more steps than it has shown.
 # What the jet did unwatched during a long move is drawn once, so a plain bound on it is valid too.
 GAP_RISK = 0.015
 # A jet may step in ways that it has not shown yet. Whatever the rate of its steps, the chance that none came in a time

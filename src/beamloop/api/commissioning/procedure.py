@@ -1,8 +1,8 @@
 """Carries out a `Plan` with ordinary commands, so that Stop or anybody else's move ends it.
 
-A move there and back changes nothing. So whatever the hit rate does after it, before it is back at its level, is an
-upset. After n such moves, the next one's upset is longer than all of theirs with a chance of at most 1 / (n + 1).
-journal/commissioning.md has the reasons.
+A move there and back changes nothing. So whatever the hit rate or the indexing rate does after it, before it is back at
+its level, is an upset. After n such moves, the next one's upset is longer than all of theirs with a chance of at most
+1 / (n + 1). journal/commissioning.md has the reasons.
 """
 
 import random
@@ -10,7 +10,7 @@ import statistics
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -35,6 +35,16 @@ LAG_SLACK_S = 0.15
 _LAG_WARNINGS = "readback: The gateway took", "counter: Frames are saved before"
 
 
+class Rates(NamedTuple):
+    """One stay's hits among its frames, and its indexed hits among those with an outcome."""
+
+    hits: Stay
+    indexing: Stay
+
+    def after(self, slices: int) -> "Rates":
+        return Rates(self.hits.after(slices), self.indexing.after(slices))
+
+
 class Procedure:
     def __init__(self, client: "Client", plan: Plan, progress: Callable[[str], object]) -> None:
         self._client, self._plan, self._progress = client, plan, progress
@@ -42,23 +52,24 @@ class Procedure:
         self._epoch = client.current().epoch
         self._slice_s = self._slices(0).slice_s
         self._may_be_away = False
-        self._stays_from: dict[Value, list[Stay]] = {away: [] for away in plan.away}  # After idle moves.
+        self._stays_from: dict[Value, list[Rates]] = {away: [] for away in plan.away}  # After idle moves.
+        self._indexing_seen: list[float] = []  # For each idle move, the least upset that would have shown.
         self._lag_warnings: dict[str, str] = {}  # The newest of each kind.
 
     def run(self) -> Commissioning:
         """Raises `Refused` or `Unreachable` if it is cut short. The knob goes back, except after `Refused`."""
         try:
             steps = self._make_steps()
-            upsets = self._make_idle_moves(steps[-1].after(len(steps[-1].hits) // 4))
+            upsets = self._make_idle_moves(steps[-1].after(len(steps[-1].hits.frames) // 4))
         except BaseException as error:
             if self._may_be_away and not isinstance(error, Refused):
                 with suppress(BeamloopError):
                     self._client.wait_for_move(self._client.retry())  # The last move may be under way.
                     self._move(self._plan.home)
             raise
-        return self._outcome(late_s(steps, self._slice_s), upsets)
+        return self._outcome(late_s([step.hits for step in steps], self._slice_s), upsets)
 
-    def _make_steps(self) -> list[Stay]:
+    def _make_steps(self) -> list[Rates]:
         plan = self._plan
         self._progress("Watching the jet.")
         stays = [self._watch(2 * plan.stay_s, first=self._slices(0).total)]
@@ -69,7 +80,7 @@ class Procedure:
             stays.append(self._watch(2 * plan.stay_s))
         return stays
 
-    def _make_idle_moves(self, before: Stay) -> list[UpsetLength]:
+    def _make_idle_moves(self, before: Rates) -> list[UpsetLength]:
         """It ends early at an upset whose end it has not seen, or if the jet is too unsteady to show one."""
         plan, upsets = self._plan, list[UpsetLength]()
         for number in range(1, plan.moves + 1):
@@ -82,12 +93,18 @@ class Procedure:
             self._find_epoch()
             for factor in LONGER_STAYS:
                 after = self._watch(factor * plan.stay_s)
-                upset = upset_length_s(before, after, self._slice_s, gap_s)
+                upset, of_indexing = (
+                    upset_length_s(old, new, self._slice_s, gap_s)
+                    for old, new in zip(before, after, strict=True)
+                )
+                if of_indexing.least_seen < np.inf:  # Otherwise no hit has been indexed.
+                    upset = upset._replace(seconds=max(upset.seconds, of_indexing.seconds))
                 # One that fills most of the time that was looked at may have gone on beyond it.
                 if has_ended := upset.seconds <= LOOKED_AT_SHARE**2 * factor * plan.stay_s:
                     break
             upsets.append(upset if has_ended else upset._replace(seconds=np.inf))
             self._stays_from[away].append(after)
+            self._indexing_seen.append(of_indexing.least_seen)
             if not has_ended or (number == FIRST_LOOK_MOVES and _sight(upsets) > WEAKEST_SIGHT):
                 break
             # An upset that was too weak to be found must not pass for the jet's own noise.
@@ -112,14 +129,16 @@ class Procedure:
     def _slices(self, first: int) -> Slices:
         return self._client.get(f"epochs/{self._epoch}/slices?first={first}", Slices)
 
-    def _watch(self, seconds: float, first: int = 0) -> Stay:
+    def _watch(self, seconds: float, first: int = 0) -> Rates:
         wanted, had, deadline_s = round(seconds / self._slice_s), -1, time.monotonic() + SILENT_S
         while time.monotonic() < deadline_s:
             with suppress(Unreachable):
                 slices = self._slices(first)
                 if len(slices.hits) >= wanted + GROWING_SLICES:
                     self._note_warnings()
-                    return Stay(np.array(slices.hits[:wanted]), np.array(slices.frames[:wanted]))
+                    columns = slices.hits, slices.frames, slices.indexed, slices.answered
+                    counts = [np.array(column[:wanted] or [0] * wanted) for column in columns]
+                    return Rates(Stay(*counts[:2]), Stay(*counts[2:]))
                 if slices.closed:
                     raise Refused(
                         f"Epoch {self._epoch} has ended early, so nothing was measured. Commissioning needs one "
@@ -139,11 +158,18 @@ class Procedure:
     def _outcome(self, lateness_s: float | None, upsets: list[UpsetLength]) -> Commissioning:
         plan, by_side, sight = self._plan, list(self._stays_from.values()), _sight(upsets)
         groups = [*by_side, [stay for stays in by_side for stay in stays]]
-        mean_s = max(mean_upset_s(stays, self._slice_s) for stays in groups)
+        mean_s = max(
+            mean_upset_s([stay[rate] for stay in stays], self._slice_s)
+            for stays in groups
+            for rate in range(2)
+        )
         longest_s = max(mean_s, *(upset.seconds for upset in upsets))
         holds = longest_s < np.inf and sight <= WEAKEST_SIGHT
         lag_s = None if lateness_s is None else plan.lag_s + lateness_s
-        report = [*_on_upsets(plan, upsets, longest_s), _on_lag(plan, lateness_s)]
+        report = [
+            *_on_upsets(plan, upsets, longest_s, statistics.median(self._indexing_seen)),
+            _on_lag(plan, lateness_s),
+        ]
         report += self._lag_warnings.values() or [
             "Neither the readback nor the counter was seen to lag more than is declared. That check cannot see a "
             "motor record's readback, nor a counter that lags by less than a frame takes to be saved."
@@ -157,7 +183,7 @@ def _sight(upsets: list[UpsetLength]) -> float:
     return statistics.median(upset.least_seen for upset in upsets)
 
 
-def _on_upsets(plan: Plan, upsets: list[UpsetLength], longest_s: float) -> list[str]:
+def _on_upsets(plan: Plan, upsets: list[UpsetLength], longest_s: float, indexing_sight: float) -> list[str]:
     sight, cautious = _sight(upsets), f"Verdicts on {plan.knob} keep the cautious wait."
     if sight > WEAKEST_SIGHT:
         return [
@@ -166,17 +192,18 @@ def _on_upsets(plan: Plan, upsets: list[UpsetLength], longest_s: float) -> list[
         ]
     if longest_s == np.inf:
         return [
-            f"After move {len(upsets)}, the hit rate did not come back to its level within a stay of "
+            f"After move {len(upsets)}, the hit or indexing rate did not come back to its level within a stay of "
             f"{LONGER_STAYS[-1] * plan.stay_s:g} s. The jet may have changed by itself, the knob may have backlash, "
             f"or its upsets may be that long. {cautious} Try again with longer stays."
         ]
+    unseen = "resolution" if indexing_sight <= WEAKEST_SIGHT else "indexing, as too few hits were indexed"
     found = f"The longest upset in {len(upsets)} moves took {longest_s:.1f} s."
     return [
         found if longest_s else f"None of {len(upsets)} moves upset the jet.",
         f"Verdicts on {plan.knob} now wait for {longest_s:.1f} s, unless it has an `upset_s` or a kind that says "
         f"otherwise. A like move upsets the jet for longer with a chance of at most 1 in {len(upsets) + 1}, which "
         "counts within their 5%.",
-        f"It could not see a rare upset by less than a factor of {sight:.2f}, one that leaves the hit rate alone, or "
+        f"It could not see a rare upset by less than a factor of {sight:.2f}, one of only the {unseen}, or "
         f"those of moves beyond {' and '.join(map(shown, plan.away))}. Measure again after a change of nozzle, "
         "flow or medium.",
     ]

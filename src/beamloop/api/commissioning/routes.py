@@ -15,7 +15,7 @@ from beamloop.ledger.queries.slices import Slices, SlicesAnswer, SlicesQuery
 def add_commissioning_routes(routes: Routes, services: Services) -> None:
     @routes.get("/epochs/{n}/slices", Slices)
     async def slices(n: Number, first: Count = 0) -> Response:
-        """The epoch's hits and frames in each tenth of a second, from the slice `first` on."""
+        """The epoch's hits, frames and outcomes in each slice, from the slice `first` on."""
         await known_epoch(services, n)
         return as_json((await services.ask_ledger(SlicesQuery(n, first), SlicesAnswer)).slices)
 

@@ -17,15 +17,17 @@ GOES_ON_DEVIATIONS = 2.0  # A fading upset is followed down to this.
 
 
 def mean_upset_s(stays: Sequence[Stay], slice_s: float) -> float:
-    """For how long the mean hit rate of these stays differs from that at their ends. 0 if it never clearly does."""
+    """For how long the mean rate of these stays differs from that at their ends. 0 if it never clearly does."""
     if len(stays) < FEWEST_STAYS:
         return 0.0
     length, width = min(len(stay.hits) for stay in stays), max(round(WINDOW_S / slice_s), 1)
     hits, frames = (np.array([stay[part][:length] for stay in stays], float) for part in range(2))
     edges = np.arange(0, round(length * (1 - REFERENCE_SHARE)) + 1, width)
-    rates = np.add.reduceat(hits, edges, axis=1) / np.maximum(np.add.reduceat(frames, edges, axis=1), 1)
+    hits, frames = (np.add.reduceat(counts, edges, axis=1) for counts in (hits, frames))
+    if len(rates := (hits / np.maximum(frames, 1))[frames.all(axis=1)]) < FEWEST_STAYS:
+        return 0.0
     shifts = (rates[:, :-1] - rates[:, -1:]) / np.maximum(rates.mean(axis=1, keepdims=True), 1e-9)
-    deviations = shifts.mean(axis=0) * np.sqrt(len(stays)) / np.maximum(shifts.std(axis=0, ddof=1), 1e-9)
+    deviations = shifts.mean(axis=0) * np.sqrt(len(rates)) / np.maximum(shifts.std(axis=0, ddof=1), 1e-9)
     if not len(sure := np.flatnonzero(abs(deviations) > SURE_DEVIATIONS)):
         return 0.0
     goes_on = deviations[sure[-1] :] * np.sign(deviations[sure[-1]]) > GOES_ON_DEVIATIONS

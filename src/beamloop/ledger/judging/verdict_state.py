@@ -421,6 +421,8 @@ def warm_up() -> None:
     evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
     with_shams(evidence.lessons, tallies.repeat(4), (), 1.0)
     least_deviations(CHANGE_ODDS)
+    (lossy := tallies.copy())["scattered"] = 0.1
+    weigh(lossy, np.zeros(0, SENT), Lessons(), (), 1.0)
     tag_ratios(tallies, tallies)
     KeptSlices()
     compile_so_far(Stay(evidence, tallies, 1.0))

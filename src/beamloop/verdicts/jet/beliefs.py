@@ -22,6 +22,8 @@ ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what
 ROUGHER = 1.6
 # That the jet turns rough and slow. One that turns rough and stays fast soon shows that, and needs no fear.
 ROUGH_FEAR = 0.28
+# A short wait has had its first chances of a false call by this time. So from then on that fear is this much larger.
+LATE_S, LATE_FACTOR = 3.2, 1.5
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
 UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
@@ -86,16 +88,20 @@ class Prior(NamedTuple):
     habits: Floats = np.zeros(len(KIND_VARIANCES))
 
 
-def priors(memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool) -> list[Prior]:
+def priors(
+    memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool, is_late: bool = False
+) -> list[Prior]:
     """For the three metrics, from the beliefs about their wander that the epoch before has left."""
     jet = JET.with_new_drift(memory.belief, min(memory.seconds, LONGEST_STAY_S) / NEW_DRIFT_S)
     return _priors(
-        may_upset, *(belief.tobytes() for belief in (memory.habits * may_upset, jet, index_rate, resolution))
+        may_upset,
+        is_late,
+        *(belief.tobytes() for belief in (memory.habits * may_upset, jet, index_rate, resolution)),
     )
 
 
 @lru_cache(maxsize=8)
-def _priors(may_upset: bool, *packed: bytes) -> list[Prior]:
+def _priors(may_upset: bool, is_late: bool, *packed: bytes) -> list[Prior]:
     habits, jet, *crystals = map(np.frombuffer, packed)
     kinds = (
         np.where(KIND_VARIANCES, UPSET_WEIGHT if may_upset else STRAY_UPSET_WEIGHT, 1.0)[:, None]
@@ -109,7 +115,10 @@ def _priors(may_upset: bool, *packed: bytes) -> list[Prior]:
     expected = unchanged + EXPECTED_SHARE * fear
     found = [
         Prior(
-            expected, unchanged + fear, Beliefs(kinds * expected, for_intervals * (unchanged + rough)), habits
+            expected,
+            unchanged + fear * LATE_FACTOR**is_late,
+            Beliefs(kinds * expected, for_intervals * (unchanged + rough)),
+            habits,
         )
     ]
     kinds = np.where(KIND_VARIANCES, CRYSTAL_UPSET_WEIGHT, 1.0)[:, None]

@@ -77,11 +77,14 @@ def run_filters(
             s[_DD + g] = s[_OF_DRIFT + g] = points[DRIFT, point]
         for step in range(steps):
             if is_new[step]:
+                # A mean over some time varies less than the drift at an instant, by this share.
+                x = widths_s[step] / DRIFT_TIME_S
+                lost = 1 - 2 * (x + np.expm1(-x)) / x**2
                 for g in range(_BLOCK):
                     point = min(first + g, size - 1)
-                    time, walked = int(points[TIME, point]), points[WALK, point] * widths_s[step] / 6
+                    time = int(points[TIME, point])
                     s[_LOADING + g], s[_DECAY + g] = by_time[step, 0, time], by_time[step, 1, time]
-                    s[_WHITE + g] = s[_OF_WANDER + g] * by_time[step, 2, time] - walked
+                    s[_WHITE + g] = s[_OF_WANDER + g] * by_time[step, 2, time] - s[_OF_DRIFT + g] * lost
             _take_value(s, values[step], countings[step], jumps[step], slows[step])
             for shape in range(len(shapes)):
                 _take_height(s, np.uint64(_SHAPES + shape * _A_SHAPE), shapes[shape, step], slows[step])

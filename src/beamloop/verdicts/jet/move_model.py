@@ -24,7 +24,7 @@ import numpy as np
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S, STEP_VARIANCE, Linearised
-from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, UpsetBound, first_kind_like
+from beamloop.verdicts.jet.upset import FIRST_SWELL_KIND, HEIGHTS, KIND_VARIANCES, UpsetBound, first_kind_like
 from beamloop.verdicts.jet.wander import Series, WanderModel
 from beamloop.verdicts.mixture import Errors, Floats
 
@@ -42,10 +42,11 @@ _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
     0.5: (0.004, 0.02, 0.02),
 }
 # Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
-_BEYOND_A_GUESS = {0.75: (0.002, 0.4, 0.03)}
+_BEYOND_A_GUESS = {0.75: (0.002, 0.2, 0.03), 1.5: (0.0005, 0.3, 0.005)}
 _BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.7, 0.005)}
 _BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
 _SWELLS = dict.fromkeys([0.12, 0.23, 0.35], (0.002, 0.1, 0.1))  # By the time of their peak, likewise.
+_SWELLS_BEYOND_A_DECLARATION = dict.fromkeys([0.6, 1.2], (0.001, 0.02, 0.002))
 _SHAPELESS = 0.005, 0.2
 HIDING_VARIANCE = STEP_VARIANCE / 4**2  # Of counting. It hides half of the steps.
 SHORTEST_DECAY = 4  # In slices. A hold stands in for a quicker one.
@@ -90,7 +91,7 @@ class Grid(NamedTuple):
     learnt: Floats
     habits: Floats = np.zeros(
         len(KIND_VARIANCES)
-    )  # What recent moves add to the weight of each kind of decay.
+    )  # What recent moves add to the weight of each kind of upset.
 
 
 def level_at_move(
@@ -247,7 +248,7 @@ class Events(NamedTuple):
     feared: Floats
     step_at: Floats  # The first slice after a step of the jet. 0 for any other event.
     is_slow: Table
-    kind: Table  # That of `upset` which is most like it. 0 unless it is a decay.
+    kind: Table  # That of `upset` which is most like it. 0 unless it is a decay or a swell.
     lengths: Floats  # For so many slices it hides the level.
     order: Table  # By length.
 
@@ -293,12 +294,13 @@ def _events(bin_edges: tuple[int, ...], reach: int, bound: UpsetBound, slice_s: 
                 is_slow=share not in _DECAYS,
                 kind=first_kind_like(time * slice_s),
             )
-        for share, weights in _SWELLS.items():
+        is_declared = bound.is_known and not bound.risk
+        for share, weights in (_SWELLS | (_SWELLS_BEYOND_A_DECLARATION if is_declared else {})).items():
             if share * reach * slice_s < SHORTEST_SWELL_S:
                 continue
             ages = edges / (share * reach)
             shapes.append(-np.diff((1 + ages) * np.exp(1 - ages)) / np.diff(ages))
-            add(weights, reach)
+            add(weights, reach, kind=FIRST_SWELL_KIND)
         rows.append((0, 0.0, *_SHAPELESS, 0, 0, 0, reach))
     shape_of, priors, expected, feared, step_at, is_slow, kind, lengths = np.array(rows).T.copy()
     return Events(

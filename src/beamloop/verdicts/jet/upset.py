@@ -15,10 +15,12 @@ BRIEF_S = 1.2
 LONGER_UPSET, SHOWING_S = 1.25, 0.5
 HEIGHTS = np.array([0.4, 1.3])  # The deviations of an ordinary upset's height, and of a large one's.
 
-# While the jet's noise is learnt, an upset is one of these decays, with one of the heights. The first kind is none.
-_DECAYS_S = np.array([0.35, 1.0, 3.0])
-SHAPE_OF = np.r_[0, np.arange(len(_DECAYS_S)).repeat(len(HEIGHTS))]
-KIND_VARIANCES = np.r_[0.0, np.tile(HEIGHTS**2, len(_DECAYS_S))]
+# While the jet's noise is learnt, an upset is one of these decays or a swell that peaks at this time, with one of the
+# heights. The first kind is none. An upset that is like none of them would be learnt as a rough jet.
+_DECAYS_S, _SWELL_S = np.array([0.35, 1.0, 3.0]), 0.8
+SHAPE_OF = np.r_[0, np.arange(len(_DECAYS_S) + 1).repeat(len(HEIGHTS))]
+KIND_VARIANCES = np.r_[0.0, np.tile(HEIGHTS**2, len(_DECAYS_S) + 1)]
+FIRST_SWELL_KIND = len(KIND_VARIANCES) - len(HEIGHTS)
 
 
 class UpsetBound(NamedTuple):
@@ -56,9 +58,12 @@ class Upsets(NamedTuple):
     variances: Floats  # Of the heights.
 
 
-def decays(ages_s: Floats) -> Floats:
+def upset_shapes(ages_s: Floats) -> Floats:
     """A row for each shape that `SHAPE_OF` refers to, at these times after the move."""
-    return np.asarray(np.exp(-np.minimum(np.maximum(ages_s, 0) / _DECAYS_S[:, None], 40)))
+    ages = np.minimum(np.maximum(ages_s, 0) / np.append(_DECAYS_S, _SWELL_S)[:, None], 40)
+    shapes = np.exp(-ages)
+    shapes[-1] *= np.e * ages[-1]
+    return np.asarray(shapes)
 
 
 def first_kind_like(time_s: float) -> int:

@@ -38,8 +38,8 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 # Sudden returns are the knob's doing if they are this many more than the jet alone would make.
 EXCESS_RETURNS = 0.75
 # Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
-# knob that cannot touch the jet.
-RARE_RETURNS, RARE_WITHOUT_TOUCH = 0.1, 0.003
+# knob that cannot touch the jet, and less of one whose declared wait may be far too short.
+RARE_RETURNS, RARE_WITHOUT_TOUCH, RARE_IF_DECLARED = 0.1, 0.003, 0.25
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -134,7 +134,8 @@ class KnobMemory:
         first = bisect_right(epochs, measured.after_epoch) if measured else 0
         end = bisect_left(epochs, epoch)
         newest = epochs[max(end - REMEMBERED_MOVES, first) : end]
-        rare = RARE_WITHOUT_TOUCH if knob != NO_KNOB and self._declared_s(knob) == 0 else RARE_RETURNS
+        declared_s = None if knob == NO_KNOB else self._declared_s(knob)
+        rare = RARE_RETURNS if declared_s is None else RARE_IF_DECLARED if declared_s else RARE_WITHOUT_TOUCH
         shown_s = _longest_shown_s(tuple(self._moves[knob][number] for number in newest), rare)
         last_lacking, forgotten_s = self._forgotten.get(knob, (-sys.maxsize, 0.0))
         return max(shown_s, forgotten_s) if epoch <= last_lacking else shown_s
