@@ -45,4 +45,4 @@ chance that the next upset outlasts it. The promise is 1.7%.
   read as 2 to 3 s in 2 of 120 runs, both with rare upsets. The steps were too unclear to time in 7 of 240.
 - **On real processes,** one run of the command on the demo's beamline, with stays of 2 s, found 0.8 s. Each move there lowered the log
   of the hit rate by 0.9, which faded with a time constant of 0.3 s. It found no undeclared lag, and there was none.
-- These jets and upsets are invented, and the hit rate is all that is watched. An upset of the indexing rate alone is left to revocation.
+- These jets and upsets are invented. Those runs watched only the hit rate, which [missed an upset of the indexing rate](bugs/N2543-commissioning-missed-upsets-of-indexing.md). Both are watched now.

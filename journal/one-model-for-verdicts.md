@@ -1,6 +1,8 @@
 # One model for verdicts
 
-**The problem.** Release 0.6.0 called 14% of the changes of 20 to 60% on a wandering jet, where an observer who knows the jet calls 88%. It gave no
+[A later check](checking-the-five-percent.md) changed the odds, several fears and the chances. The figures here are from before it.
+
+**The problem.** Release 0.6.0 called 14 to 23% of the changes of 20 to 60% on a wandering jet, where an observer who knows the jet calls 88%. It gave no
 verdict in the first 1.2 s of any move, and none before 4.5 s by default. It spent almost none of its 5%: 1 false verdict in 600 idle moves.
 The level after a move came from a weighted mean, three rules that corrected it for upsets, and a prior that was aimed at twofold changes.
 The quick statement had a second model, with its own band, shams and checkpoints.
@@ -20,7 +22,8 @@ The package grew by about 350 lines with commissioning and the chances, and judg
 
 ## Both designs
 
-`python -m benchmarks.verdicts.four_jets`, with the European XFEL run. The model had the fresh seed 582311. **The old design had seed 1**, since its run on the new seed was not reached.
+`python -m benchmarks.verdicts.four_jets`, with the European XFEL run. The model had the fresh seed 582311, and so had the old design for ordinary changes. **Its other rows had seed 1.**
+That seed had also given it 77, 14, 13 and 14% of ordinary changes, which flattered the gain.
 Each cell has 150 moves, or 200 without a wait, in six or eight shifts. So a share is known to about 4 points, or worse.
 
 | | Knob | Calm | Wandering | Drifting | Recorded |
@@ -28,7 +31,7 @@ Each cell has 150 moves, or 200 without a wait, in six or eight shifts. So a sha
 | Twofold: called; median/p99 in s | Old, undeclared | 100%; 4.8/4.9 | 97%; 4.8 | 71%; 7.1 | 83%; 5.5 |
 | | Model, undeclared | 100%; 4.8/**5.7** | 100%; 4.8/17.6 | 83%; 4.8 | **78%; 8.1** |
 | | Model, no wait | 100%; 0.38/0.73 | 100%; 0.38/1.43 | 98.5%; 0.38 | 89.5%; 1.4 |
-| 20 to 60%: called | Old, undeclared | 77% | 14% | 13% | 14% |
+| 20 to 60%: called | Old, undeclared | 83% | 23% | 17% | 12% |
 | | Model, undeclared | 88% | 46% | 21% | 17% |
 | | Model, no wait | 96% | 61.5% | 41.5% | 42.5% |
 | False | Old, undeclared | 0 | 0 | 0 | 0.7% |

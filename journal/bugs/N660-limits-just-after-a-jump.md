@@ -1,6 +1,6 @@
 # N660: limits just after a jump
 
-**State.** Open.
+**State.** Open. No fix is thought possible for the time just after a jump: a jet that has just jumped and one that has not give the same readings until the next one is in.
 
 **Found by** a model, in the benchmark of tunes.
 

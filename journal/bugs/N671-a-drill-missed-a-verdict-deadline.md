@@ -32,3 +32,6 @@ with 70%, is not explained.
 
 **Under the one model.** Believing the declared 1.2 s called twofold changes in 1.5 to 1.9 s, and gave 5 false verdicts in 30 first moves whose declaration was too short.
 So [the fear of slower upsets stays](../one-model-for-verdicts.md#should-a-declared-upset_s-be-believed) for declared knobs. The drill was not run again.
+
+**Checked again.** A calm jet's twofold changes took 2.1, 3.0 and 5.9 s at the median, p90 and p99 with 1.2 s declared, and 0.4, 0.5 and 0.6 s without a wait (300 changes each).
+Today's fears leave the jets with a wrong declaration [at up to 5%](../checking-the-five-percent.md), so they cannot be lowered. The deadline and the 5% on those jets exclude each other.
