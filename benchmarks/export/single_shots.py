@@ -157,7 +157,7 @@ def cost(folder, options):
 
 def small_hits(folder, **counts):
     detector = Detector(shape=(512, 512), pixel_mm=0.2, rate_hz=200, masked_frac=0.002)
-    return Rig(folder, Scenario(detector=detector, sample=Sample(hit_prob=1)), {}, **counts)
+    return Rig(folder, Scenario(duration_s=3600, detector=detector, sample=Sample(hit_prob=1)), {}, **counts)
 
 
 def export(folder, options):
@@ -166,7 +166,7 @@ def export(folder, options):
             frames = rig.truth.frames(0, options.hits)
             frames["crystals"] = 1
             rig.send(frames, {})
-            rig.settled()
+            assert rig.settled().edge.coverage.included == options.hits
     shutil.rmtree(out := folder / "export", ignore_errors=True)
     began = time.monotonic()
     subprocess.run(
