@@ -68,3 +68,23 @@ CrystFEL is in neither Debian nor conda-forge, so it has not read these files. I
 
 Cutting parts by frame number would miss a hit that is saved after its part has closed. The follower keeps the set of batches that it has dealt with, and
 each part's hits by number and time. A part is a small export of whatever is new, so moves every two seconds do not multiply the jobs.
+
+Beside the demo, with six moves, one kill and one interruption, its parts held the same 9,315 hits as a plain export, each once.
+
+## What values and exports cost
+
+These are processor times on busy cores. `benchmarks.export.single_shots` times each feature as a user meets it.
+
+Eight values cost a lane 12 µs a block, and an edge node 6 µs, whether the block has one frame or 64. They add 72 bytes to a frame.
+
+A hit of 512 x 512 pixels took the export 3.3 ms to render, and now takes 2.6 ms. The stream is the same byte for byte.
+
+| Change | Its own gain for a hit |
+|---|---|
+| Our Huffman coder in place of ISA-L for small frames too | 1.23 to 0.68 ms, and the pixels shrink from 96 to 80 kB |
+| A sample of 32,768 pixels for its weights. With 2,064, chance gave a fifth of the frames a new code, at 5 ms each | 0.68 to 0.42 ms |
+| Decoding once for the file and the integrator, and reflection lines in a kernel | About 0.4 and 0.2 ms, by the profile |
+| Syncing the CXI file while it is written | 0.05 to 0.2 s of 5.4 s for 800 MB. It was dropped |
+
+What stands in the way: about half of the rest is the integrator, mostly NumPy's overhead on a few dozen peaks. And one process fetches, passes on and writes
+all hits of a part, which takes about 0.5 ms each under one GIL. So one export cannot pass about 2,000 small hits a second, whatever its cores.
