@@ -151,6 +151,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Measuring a knob](commissioning.md)
 - [A knob's kind decides whether its verdicts wait](knob-kinds.md)
 - [One model for verdicts](one-model-for-verdicts.md)
+- [Checking the 5% of false verdicts](checking-the-five-percent.md)
 
 ## Trials and tuning
 

@@ -71,7 +71,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N657](N657-epics-cannot-fence-a-lost-agent.md) | L | beyond fixing |
 | [N658](N658-stop-needed-the-store.md) | 1 | fixed |
 | [N659](N659-commands-of-different-clients-have-no-order-of-issue.md) | L | beyond fixing |
-| [N660](N660-limits-just-after-a-jump.md) | 2 | open |
+| [N660](N660-limits-just-after-a-jump.md) | L | open |
 | [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
 | N662 | S | open |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | beyond fixing |
@@ -437,6 +437,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2021](N2021-restarts-and-takeovers-grew-with-age.md) | 2 | fixed |
 | [N2022](N2022-workers-starve-the-ledger.md) | 2 | fixed |
 | [N2023](N2023-frames-of-ice-swamped-the-indexer.md) | S | fixed |
+| [N2024](N2024-a-slow-centre-delayed-a-modest-verdict.md) | 3 | fixed |
 | [N2025](N2025-simulated-drift.md) | 3 | fixed |
 | [N2100](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | fixed |
 | [N2101](N2101-a-short-stall-dropped-near-misses.md) | 2 | fixed |
@@ -477,6 +478,13 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
 | [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |
 | [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
+| [N2380](N2380-steps-that-few-counts-hide.md) | 2 | fixed |
+| [N2540](N2540-lost-hits-beside-other-losses.md) | 2 | fixed |
+| [N2541](N2541-long-slices-crashed-the-ledger.md) | 2 | fixed |
+| [N2542](N2542-swelling-upsets-were-learnt-as-a-rough-jet.md) | 2 | fixed |
+| [N2543](N2543-commissioning-missed-upsets-of-indexing.md) | 2 | fixed |
+| [N2544](N2544-a-poor-setting-led-after-a-trial.md) | 3 | fixed |
+| [N2545](N2545-arming-just-after-a-move.md) | 3 | open |
 | [N2560](N2560-a-dead-machine-held-up-the-next-acquisition.md) | 2 | fixed |
 | [N2561](N2561-an-overloaded-jungfrau-gateway-collapsed.md) | 2 | fixed |
 | [N2580](N2580-an-agent-read-all-saved-results-at-each-start.md) | 2 | fixed |
