@@ -53,7 +53,9 @@ def secure(tmp_path, monkeypatch):
 @pytest.fixture(scope="module")
 def demo_url(tmp_path_factory):
     address = free_address()
-    with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as demo:
+    with demo_process(
+        tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour", roomy=True
+    ) as demo:
         read_until(demo, "yield")
         yield f"http://{address}"
 

@@ -90,17 +90,31 @@ def reserved_cores(count):
         os.sched_setaffinity(0, available)
 
 
+_DEMO_FOR_TWO_CORES = """
+import functools, runpy
+from beamloop.sim import demo
+demo.demo_scenario = functools.partial(demo.demo_scenario, 2)
+runpy.run_module("beamloop", run_name="__main__")
+"""
+
+
 @contextmanager
-def demo_process(folder, port, *options, cores=2):
+def demo_process(folder, port, *options, roomy=False):
+    """The demo of a machine with two cores, which it fills. A `roomy` one may also use the test's other cores.
+
+    That is for tests of what needs every frame, since a slow host would otherwise make the demo drop some.
+    """
+    available = os.sched_getaffinity(0)
+    program = ["-c", _DEMO_FOR_TWO_CORES] if roomy else ["-m", "beamloop"]
     with (
-        reserved_cores(cores) as own,
+        reserved_cores(2) as own,
         subprocess.Popen(
-            [sys.executable, "-m", "beamloop", "demo", "--port", str(port), *options],
+            [sys.executable, *program, "demo", "--port", str(port), *options],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
             env=os.environ | {"TMPDIR": str(folder)},
-            preexec_fn=lambda: os.sched_setaffinity(0, own),
+            preexec_fn=lambda: os.sched_setaffinity(0, available if roomy else own),
         ) as demo,
     ):
         try:
