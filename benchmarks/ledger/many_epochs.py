@@ -69,12 +69,9 @@ AHEAD_EPOCHS, EPOCHS_A_STEP = (
 class Watcher:
     """Follows the published results, and keeps only what this benchmark asks of them."""
 
-    def __init__(self):
-        self.head, self.final, self.longest_gap_s = (
-            None,
-            None,
-            0.0,
-        )  # All epochs before `final` have been final.
+    def __init__(self, past):
+        self.head, self.longest_gap_s = None, 0.0
+        self.final = past  # All epochs before it have been final.
         self._finals = set()
 
     async def run(self, store):
@@ -90,7 +87,7 @@ class Watcher:
                 self.head = published.decode_head(head)
                 self.longest_gap_s = max(self.longest_gap_s, time.monotonic() - heard_at)
                 heard_at = time.monotonic()
-                self.final = self.head.old_before if self.final is None else self.final
+                self.final = max(self.final, self.head.old_before)
                 while self.final in self._finals:
                     self._finals.remove(self.final)
                     self.final += 1
@@ -129,7 +126,7 @@ class Instrument:
 
 class Bench:
     def __init__(self, host, cluster, options, supervisor, store, log):
-        self.watcher, self.instrument = Watcher(), Instrument(options.rate)
+        self.watcher, self.instrument = Watcher(options.past), Instrument(options.rate)
         self._host, self._cluster, self._options, self._supervisor = host, cluster, options, supervisor
         self._store, self._log, self._map = store, log, EpochMap()
         self._truth = Truth(options.seed, options.hits, options.rate)
@@ -175,11 +172,11 @@ class Bench:
                     is_told = await caller.call(
                         TellMembers(MemberList(stored_format=NEWEST_FORMAT)), MembersTold, timeout_s=1
                     )
-            ahead = (self.watcher.final or self._options.past) + AHEAD_EPOCHS
+            ahead = self.watcher.final + AHEAD_EPOCHS
             if agent.current < (end := min(agent.current + EPOCHS_A_STEP, age)) <= ahead:
                 await self._save(agent.first_frame(agent.current), agent.first_frame(end))
                 await agent.move_to(end)
-            elif (self.watcher.final or 0) >= age and health and health.gauges["epochs_in_memory"] < 600:
+            elif self.watcher.final >= age and health and health.gauges["epochs_in_memory"] < 600:
                 return
             await agent.beat()
             await asyncio.sleep(0.05)

@@ -71,6 +71,8 @@ class HeldResults:
 
     def stands(self, epoch_entries: EpochEntries, old: Result) -> bool:
         """Whether reading a closed epoch again has brought no news, for it or for the one that it is compared with."""
+        if old.indexing.version != epoch_entries.epoch.indexing.version:
+            return False  # The log may have the new version's result already, which `old` is not.
         against = old.verdict.against
         return self._is_as_found(epoch_entries) and (
             against is None or self._is_as_found(self._join.entries_by_epoch[against])
@@ -79,8 +81,7 @@ class HeldResults:
     def _is_as_found(self, epoch_entries: EpochEntries) -> bool:
         found = self._found_unread.get(number := epoch_entries.epoch.number)
         value = self._at_start.get(key := result_key(number))
-        if value is None and key not in self._high_water.values:
-            value = self._high_water.old_value(key)
+        value = value or self._high_water.old_value(key)
         if value and (old := decode_result(value)).state == "final":
             found = old
         if found is None:
