@@ -70,6 +70,30 @@ Of the ledger's 110 to 160 MB more, 83 are its 84 sets and columns, or 380 bytes
 They are the next to narrow, or to page. The rest was not traced. Nor was the longer restart.
 Not measured: etcd, a real agent, and copying a checkpoint of 4 GB, which needs twice that room while it lasts.
 
+## With etcd and real agents
+
+The benchmark now has three etcd members and two agents as well. `made_up_agent.py` writes the agents' past, with three entries of the control log for each move. That takes nine minutes on two cores, and the ledger's past three more.
+
+| One run each, on busy cores | 2,050 epochs | 214,600 |
+|---|---|---|
+| A ledger's takeover; an agent's, s | 0.25 to 0.30; 0.37 to 0.43 | Not reached |
+| Restart of everything, s | 9.3 and 10.4 | Not reached |
+| A ledger, MB | 251 and 295 | 350, with 202 epochs in memory and no viewer |
+| A store node; an edge node, MB | 74; 246 to 251 | 79 to 84; 245 |
+| etcd's file, MB | 21 to 38 | 100 |
+
+**Two attempts at the old experiment failed, both for faults of the benchmark.** In the first, the young experiment that is repeated had put no epoch away yet, so all 214,400 copies counted as recent.
+That did show what a ledger that has lost its disk faces at that age: 3.5 GB, and a first checkpoint that held up its loop for minutes. The second waited for results that the made-up past never had.
+
+The sets and columns take 342 bytes an epoch, or 74 MB at 216,000. The target allows about 80 MB for everything, so it is probably still missed.
+The summary's counts went from 40 bytes to 20, and the tags of a data set from 4 to 18. The API now keeps the dashboard's first old epochs longest. A look at the whole history used to push them out, which is the likely cause of that missed target. This was not timed.
+
+## A run of an hour
+
+It had etcd, two each of agent, ledger, API and archive, 30 viewers and a move a second, and reached 3,200 epochs. It ran on the code before [the log of results](one-log-of-results.md). The centre was away for 20 minutes.
+Its four cores were shared with other work, so **its freshness says nothing**: stale for 0 to 2% of the time in its quietest minutes, and all the time when the machine was fullest, which included the centre's return.
+The lease changed hands 95 times. No process ended by itself. Its logs and sizes showed [N2582](bugs/N2582-each-connection-kept-its-call-numbers.md) and [N2583](bugs/N2583-a-poll-without-news-got-an-error.md).
+
 ## What still grows
 
 - Narrow columns and sets, by some hundred bytes an epoch. A checkpoint hashes them to find the chunks that have changed, and a few questions make one numpy pass over them.

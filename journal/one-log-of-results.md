@@ -57,7 +57,11 @@ With every turn of the leader's loop taking 0.15 s, in virtual time, the gap in 
 
 One thing is weaker. Releases before 0.5 showed results as final without saving them. If the store is lost in such an experiment, they show as `closed` until they are saved, for about a quarter of a second each twenty.
 
-## A wrong guess
+## Wrong guesses
 
 We expected the hard part to be that a saved final result would be shown too early. It is not too early: it is on two disks. The hard part was the opposite one.
 While a final result waits to be shown, a closed one with a higher version is published, and a copy of that must not replace it in the log.
+
+An old epoch's published result is now looked up in a log that may be ahead of it. So the code that lets a final result stand took a saved new indexing version for the published one, and showed
+new counts with old intervals. A test of a whole cluster caught it. The first cure ignored the log for any epoch that had been published anew, and another test showed such epochs being judged again.
+Now a result stands only if it has the epoch's present version.
