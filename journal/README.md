@@ -209,6 +209,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Every fault on every role, one after another](fault-matrix.md)
 - [Auditing several machines](audit-on-several-machines.md)
 - [Were any tests loosened since 0.3.0?](review-of-changed-tests.md)
+- [Do the promises hold on the new saving path?](checking-the-new-saving-path.md)
 - [Can a newcomer find the file?](finding-files.md)
 - [The audit of release 0.5.0](audit-of-0.5.0.md)
 - [What the fixes since 0.5.0 cost](cost-of-the-fixes.md)
