@@ -73,3 +73,5 @@ The audit had fallen behind the product in one check: it took near misses for sa
 
 The same model read the tests that changed after 65842466, as their authors named them. Those of the compiled sockets and disks, of the one log of results and of the list of conditions are as strict.
 One had a gap: it showed only that the disk had not given up direct writes. It now asks the kernel whether the file's pages are cached.
+Three tests of verdicts allow less of the product than before. `drift` needs a change of 2.5 times, not 1.75, across a move of 30 s: that is a cost of keeping the 5% on long moves. `so_far` allows its figure to be 5% old,
+and takes that limit from the code. `hutch` lets the dense sample last 0.5 s longer. The 11 s behind the first dips is no longer an expected failure.
