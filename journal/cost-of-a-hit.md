@@ -81,6 +81,9 @@ The cycles are llvm-mca's for today's loops, at 3.1 GHz. So a hit is at 2.2 time
 **What stands in the way is the format.** On paper, prefix codes in vectors would take about 45 instructions in place of rANS's 130, for 3 to 4% more bytes at the usual background and far more on faint frames.
 That is about 1.8 ms of a hit's 20, and release 0.6.0 could not read the result, so it was not built.
 
+With 24 copies at work on the quiet machine a hit took 9.5 ms: rANS 2.45, calibrating 1.1, the sieve 1.1, and cutting, sampling and symbols 1.5.
+Prefetching just ahead of calibration, in place of a band ahead during rANS, took 13.4 in one run. But its untouched loops were slower by a third too, so that run decides nothing.
+
 Real frames gained nothing that these runs can show. Thaumatin 0007 as words spends a quarter of its time in the search for broad spots, whose sums are in float64.
 
 ## What was not built

@@ -21,6 +21,7 @@ These are busy runs of `pixel_path --cores 4 --lanes-per-edge 2 --hits-per-s 600
 
 So the collapse is still there without the rule, and the rule was narrowed. Only the node that takes the records counts, and only while it takes pixels.
 Half of the lane's cores always go on, since a node needs about half as much as its lanes.
+The surge on links of 160 Mbit/s then counted 98.7% of its frames and kept a copy of 96.8% of its hits, in one quiet run. The target for the first is 99.9%.
 
 ## Pixels that would be dropped anyway
 
@@ -46,6 +47,7 @@ The second column is by reading. Sealing is new among these: hashing and joining
 
 One lane on 12 quiet cores saved 387 hits a second, where four saved 545, and its records waited 168 ms to reach the node. Its sending thread's queue was full with one record of 2 MB,
 and a busy event loop refills it only about 150 times a second. The queue now takes 16 MB.
+**That guess was wrong, or not the whole cause:** one lane then saved 313 on 12 cores and 349 on 8 ([N2500](bugs/N2500-one-lane-leaves-cores-idle.md)).
 
 ## The simulator
 
@@ -69,8 +71,17 @@ These are single busy runs of `faults.overload --side 1024 --seconds 12`:
 | 39,000 | | 4,759; 94.0% |
 | 50,000 | 4,935; 54.5% | |
 
+On the quiet machine, three drills of 20 s and another case ran side by side, each on eight cores:
+
+| Frames offered a second | Saved | Fresh | Greatest age |
+|---|---|---|---|
+| 10,000 | 4,399 | 99.9% | 1.02 s |
+| 25,000 | 5,827 | 99.4% | 1.08 s |
+| 50,000 | 5,710 | **98.5%** | 1.22 s |
+
+So more load saves no less. The first saved only 75% of the best rate; its blocks are smaller, but that was not traced.
 A shorter stretch would do if fewer frames counted as fresh. That would weaken the promise, and was not built.
-[N2019](bugs/N2019-stale-at-five-times-the-capacity.md) had another cause, a wrong `rate_hz`.
+[N2019](bugs/N2019-stale-at-five-times-the-capacity.md) also had a wrong `rate_hz`, and is still stale at five times the capacity.
 
 ## Scheduling
 
@@ -84,8 +95,24 @@ Single quiet runs of `whole_machine` at 8,000 frames a second, of which the host
 
 Neither saves more, so neither was kept. At `SCHED_IDLE`, a busy run saved a third as much. That answers [the earlier trial](experiments/reducer-scheduling.patch).
 
+Pinning each reducing thread to a core gave 352 hits a second against 349 (quiet, 8 cores), and 174 against 176 (busy, 4 cores). Half as many threads again as cores gave 173 there.
+
+## Why the whole machine does not hold 80%
+
+These are single quiet runs of `whole_machine` at 2% hits. The reducer alone did 9,843 frames a second, so each frame takes 3.25 ms once all cores are busy.
+
+| Offered | Saved | Viewer p99, ms | Cores: lanes, edge nodes, all others | The lanes' threads wait for a core |
+|---|---|---|---|---|
+| 4,000 | All | 175; 108 to 125 after the first second | 10.5, 4.1, 3.6 | 3.7 |
+| 6,500, with the last code | 99.3% | 2,735; 313 to 582 after the third second | 17.3, 6.0, 4.6 | 26.6 |
+| 8,000 | 86% | 1,178 | 20.6, 5.5, 3.9 | 35.8 |
+
+A lane spends no more on a frame than the reducer alone does. But all other roles take 9.4 to 10.6 cores, where 80% leaves them 6.4. The largest part is the eight nodes' event loops, at 3.1 to 4.1 cores,
+and it hardly grows with the rate. The latency is the wait for a reducer: a frame is seen about as soon as it is acknowledged. Even at 6,500, four cores were idle while 27 threads waited.
+The first seconds' stale results came in two runs of six, and were not traced.
+
 ## What `up` says
 
 With all 32 cores busy, lanes and edge nodes took 26.1 cores for 6,885 frames a second at 2% hits, which is 3.8 ms a frame. At 60% hits they took 12.2 ms.
-`up` had used the cost of a blank on an otherwise idle machine, and so promised 11,000 frames a second there. It now takes 3.5 ms a frame and 14.5 more for a hit, and says 6,700.
+`up` had used the cost of a blank on an otherwise idle machine, and so promised 11,000 frames a second there. It now takes 3.5 ms a frame and 14.5 more for a hit, and says 6,700, which is about where frames begin to be lost.
 One node takes 0.9 GB/s of its own hits, since it saved 918 a second of records that were made beforehand.

@@ -1,6 +1,6 @@
 # N2019: results are stale at five times the capacity
 
-**State.** Fixed.
+**State.** Fixed in part: at twice the capacity, but not at five times.
 
 **Rank.** 2
 
@@ -22,6 +22,18 @@ A lane's shared calls added up to 0.4 s at any rate, since an opening waited for
 
 **Fix.** The agent tells the edge nodes the rate that it has measured, and they tell their lanes. The ledger looks for 50 ms of frames at the epoch's own rate.
 A shared call takes at most 40 ms. [The lane's entry](../the-lane-at-the-limit.md#overload) has the figures.
+
+**After that fix,** the same case ran once, on a quiet machine that had three other drills beside it. Every count was right.
+
+| Frames offered a second | Saved | Stale | Median age |
+|---|---|---|---|
+| 2,500 | 2,461 | 0% | 0.50 s |
+| 9,903 | 4,969 | 7% | 0.77 s |
+| 24,758 | 3,949 | **93%** | 1.62 s |
+
+The last rate is near the declared one, so that has another cause, which was not traced. Two things would explain part of it. This case's results are 0.5 s old at rest, which leaves no room for
+a period of 0.36 s and the 0.18 s that a stretch then takes. And its two lanes are offered 1,550 blocks a second on two cores that three nodes share, which costs their event loops much of those cores.
+A drill with the true `rate_hz` and a younger result is fresh 99.4% of the time at over four times its capacity.
 
 **Test.** `tests/edge/test_overload.py::test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared`, and
 `tests/ledger/test_freshness.py::test_the_fifty_milliseconds_are_those_of_a_detector_that_is_slower_than_declared`.
