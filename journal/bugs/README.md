@@ -432,7 +432,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2016](N2016-empty-frames-counted-as-blanks.md) | 3 | fixed |
 | [N2017](N2017-a-sparse-file-was-blamed-on-its-mask.md) | 3 | fixed |
 | [N2018](N2018-hashes-cost-most-of-a-machines-rate.md) | 2 | fixed |
-| [N2019](N2019-stale-at-five-times-the-capacity.md) | 2 | fixed |
+| [N2019](N2019-stale-at-five-times-the-capacity.md) | 2 | open |
 | [N2020](N2020-a-takeover-stalled-the-merge-of-many-epochs.md) | 2 | fixed |
 | [N2021](N2021-restarts-and-takeovers-grew-with-age.md) | 2 | fixed |
 | [N2022](N2022-workers-starve-the-ledger.md) | 2 | fixed |
@@ -496,3 +496,5 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2602](N2602-the-audit-differed-from-an-epoch-that-had-reopened.md) | 3 | fixed |
 | [N2603](N2603-the-agent-waited-behind-edge-nodes.md) | 3 | fixed |
 | [N2660](N2660-moving-beside-a-late-stop.md) | 3 | fixed |
+| [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
+| [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
