@@ -30,7 +30,9 @@ HOME = {
 @pytest.fixture(scope="module")
 def demo(tmp_path_factory):
     address = free_address()
-    with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as process:
+    with demo_process(
+        tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour", roomy=True
+    ) as process:
         read_until(process, "yield")
         process.url = f"http://{address}"
         with ThreadPoolExecutor(1) as pool:
