@@ -121,3 +121,43 @@ The drill declares an upset of 1.2 s, so the model must rule out a slower one be
 
 The run with full hits had hosts that took half of the instrument's machine, and results were already late before the surge. But machines that lost
 nothing to their hosts also counted only 82 to 100% of their frames. Their lanes coded pixels that were later dropped, and their nodes wrote first copies that never got a second.
+
+## The third table, at a84f8b64
+
+The nodes now delivered to the ledger half as often, and the ledger counted between two commits for a bounded share of its time. The machines had Zen 5 cores,
+as in the first table, but were other machines. Each size of hit was run once, with 16 workers.
+
+| Step | Limit | Half | 90% | Last | Long tail |
+|---|---|---|---|---|---|
+| **Small hits:** reduced and saved twice | 50.0 | 50.1 | 53.2 | 67.8 | 14.6 |
+| Archived twice | 52 | 55.4 | 75.6 | 78.2 | 2.6 |
+| Indexed | 53 | 54.4 | 55.5 | 56.3 | 0.8 |
+| **Full hits:** reduced and saved twice; only 23% of the hits ever were | 154 for all | 83.6 | 95.1 | 96.4 | 1.3 |
+| Archived; only 20% were | | 73.5 | 78.4 | 78.8 | 0.4 |
+| Indexed | 53 | 54.2 | 54.8 | 55.5 | 0.7 |
+
+| Single requests, typical and slowest 1%, in s | Before the surge | Small hits | Full hits |
+|---|---|---|---|
+| Capture to acknowledgement | 0.05 and 0.14 | 0.13 and 15 | 1.3 and 52; 17% of the frames got one |
+| Age of the current result | 0.30 and 0.39 | 0.33 and 0.49 | 0.71 and 1.2 |
+| The three verdicts; the target is 3 | | 1.8, **3.4**, 1.5 | 1.9, **3.7**, 1.5 |
+| Fresh; the target is 99% | | 100% | **95.4%** |
+| The surge's frames with a saved row, on the live lanes; the target is 99.9% | | **97.8%** | **94.8%** |
+
+| Share of the cores' time, up to the 90% | Computing | Kernel | Waiting for the disk | Taken by the host | Idle | Sent, MB/s |
+|---|---|---|---|---|---|---|
+| Edge, small hits | 35% | 11% | 2% | 11% | 41% | 66 |
+| Edge, full hits | 25% | 15% | 1% | 6% | 53% | 99 |
+| Archive, small hits | 15% | 25% | 1% | 9% | 50% | 30, and 60 received |
+| Archive, full hits | 18% | 33% | 1% | 12% | 35% | 52, and 105 received |
+| Workers, either size | 28% | 4% | 0% | 2% | 67% | 0 |
+
+## What stands in the way
+
+- **Small hits: two slow machines.** Thirteen of the 15 live machines saved every frame of the surge, most with half their cores idle or nearly so. The other two lost
+  about 40% of their time to their hosts, and saved 77 and 88%. Their work cannot move, since a lane's raw frames are 5 GB/s. Only the detector could deal them fewer frames, and nothing asks it to.
+- **The archive's tail.** Its last machine lost 48% of its time to its host. The one before it lost only 2%, and we did not find why it was late. A slow archive node keeps its whole share.
+- **Full hits: the network, and how we use it.** The edge sent 99 MB/s a machine, which is all that a plain stream carried. But only 60 of those were second copies, and
+  single copies had filled the disks by about 35 s. Five machines also dropped 4 to 38% of their rows, and the host explains only the worst of them. A lane still codes pixels that it
+  will have to give up. Deciding that before the coder runs would free nearly half of its time, and is not built.
+- **The second verdict** waits for the declared upset to be ruled out, and not for the pipeline: results were 0.33 s old.
