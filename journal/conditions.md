@@ -72,6 +72,19 @@ In the first run the disks were too large to raise it at all.
 A healthy run of ten minutes could not be had on that machine. In the attempt, other work starved the cluster, and the conditions rightly said so.
 They gave 938 frames as not saved, which was the ledger's count.
 
+## Read by a newcomer
+
+A model that had not seen the manual got seven screenshots of a real cluster: healthy, a stopped jet, a wrong threshold, a paused ledger, a dead edge node, the time after that, and filling disks.
+It named the fault and the risk to the data rightly in all seven. These things confused it, and are open:
+
+- "Start it again" and "Bring back the link" do not say how. Nothing says what Stop stops.
+- It first took "saved twice" for a fault that duplicates frames.
+- "An outage has ended" stood beside a present fault. It is now held back while data are at risk, but still shows beside other warnings.
+- "CENTRE SILENT" is green, and reads as the beam centre. "The edge nodes do not save their results" sounds like a loss.
+- With the jet off, a large green "Better" stands beside 0.0 indexed a second.
+- With an edge node dead, the banner says only STALE. The minutes that the disks have left are in small print.
+- "Kept as far as there is room" is vague, and epoch, ledger0, standby and near misses are jargon.
+
 ## Wrong guesses
 
 - The dead jet was at first judged only while results were fresh. On an overloaded machine they were stale for all of a 20 s drop-out, and the rule never fired.
