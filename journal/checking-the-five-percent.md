@@ -21,7 +21,7 @@ Those figures use a few fixed looks, and are about two thirds of the full benchm
 
 ## What exceeded 5%
 
-The first sweep had the seed 20001, and 300 idle moves for each of 180 cases. It already had the fix of the first row.
+The first sweep had the seed 20001, and 300 idle moves for each of about 190 cases. It already had the fix of the first row.
 
 | Jet and knob | False | Cause | Change |
 |---|---|---|---|
@@ -60,6 +60,21 @@ The decay over 6 s took four attempts. Each figure is of 322 idle moves on the w
 | A smooth return is learnt if the jet alone would make it with a chance under 0.4, not 0.1 | 4.3% | Drift then made a calm knob wait, in one test. That test allows 0.18, which was taken |
 
 I had guessed that those calls came late. Listing them showed that most came at 2 to 3 s, and that half were not the first of their shift. I should have listed them first.
+
+## The final sweep
+
+It had the fresh seed 904417, and [the manual](../docs/reference/verdicts.md#false-verdicts) has its table. These are false verdicts in about 1,000 idle moves.
+
+| Jet and knob | Before its fix | Now |
+|---|---|---|
+| An extruder that slips, no wait | 5.7% | 1.0% |
+| Sinks to half by 0.7 s, 1.2 s | 9.4% | 0 |
+| Steps and moves of 7 s: no wait; 1.2 s | 5.8; 4.2% | 3.1; 2.6% |
+| The first move to roughen the jet, 1.2 s | 5.3% | 4.6% |
+| Back over 6 s, 1.2 s: on a calm jet; on a wandering one | 5.3; 5.0% | 2.9; **5.3%** |
+
+The last is [still open](bugs/N2546-a-declaration-that-is-far-too-short.md), and so is [a find in a failover](bugs/N2547-false-verdicts-in-a-failover.md).
+About 105 cases that had at most 3% in the first sweep were not run again, and most jets were never run with the default wait.
 
 ## The chance that a change helped
 

@@ -25,3 +25,5 @@ Recorded runs were not played. On `long drop-outs` the intervals of hit rate and
 **Test.** What is missing is a measurement. So the expected failure in `tests/verdicts/test_published_figures.py` only reads the sizes in the manual's table.
 
 **Under the one model.** The figures above are of the earlier rules. [The model's entry](../one-model-for-verdicts.md) has what was run since, which is at most 200 idle moves a jet.
+
+[A later sweep](../checking-the-five-percent.md) gave the 16 hardest cases 1,000 idle moves, and most others 100 to 300. All of them at 1,000 would take about 20 hours of a core.
