@@ -47,6 +47,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Overload costs frames, not freshness](overload.md)
 - [The redesign of sending](sending.md)
 - [Rows go ahead of their pixels](rows-ahead.md)
+- [A share of a full network for rows](a-share-for-rows.md)
 
 ## Detectors and counters
 
@@ -75,6 +76,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [Pixels yield to peak lists through one shared signal](archive-window.md)
 - [An archive node counts what has changed](archive-at-scale.md)
 - [The node's latency](the-node-s-latency.md)
+- [Threads that never take the GIL](threads-without-the-gil.md)
 
 ## The control store
 
@@ -108,6 +110,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [A fault matrix that got worse: the standby was still starting](slow-starts.md)
 - [A ledger that comes back with an old or empty disk](ledger-catch-up.md)
 - [The ledger's processor time at 60% hits](ledger-cpu.md)
+- [The leading ledger in a surge](the-leader-in-a-surge.md)
 - [A ledger that ended by itself](ledger-crashes.md)
 - [Ledger failover without a step backwards](ledger-failover.md)
 - [A ledger that keeps every frame, in bounded memory](ledger-memory.md)
