@@ -100,10 +100,10 @@ def test_each_epoch_counts_true_photons_from_its_first_frame_however_late_that_c
 def test_no_epoch_begins_before_the_nodes_are_told_even_if_the_agent_dies_after_its_commit(it, monkeypatch):
     survey, told_at = Reducers.survey, []
 
-    async def slowly(self, reduction):
+    async def slowly(self, reduction, rate_hz=None):
         await asyncio.sleep(0.5)
         told_at.append(it.world.now())
-        return await survey(self, reduction)
+        return await survey(self, reduction, rate_hz)
 
     async def story():
         await it.connect()
