@@ -42,7 +42,10 @@ def test_a_missed_jet_a_closed_shutter_and_a_wrong_threshold_are_told_apart(tmp_
         assert client.steer(min_peaks=1000).status == "accepted"
         result = next(it for it in client.watch(120) if it.kind == "steady" and it.epoch)
         expect(words).to_contain_text("min_peaks is 1000, which 0 reach")
+        # The page refreshes only the panels near the screen.
+        page.locator("#hit-caption").scroll_into_view_if_needed()
         expect(page.locator("#hit-caption")).to_contain_text("The threshold may be too high")
+        page.locator("#live-view").scroll_into_view_if_needed()
         expect(page.locator("#live-mean-caption")).to_contain_text(f"· epoch {result.epoch} ·")
         view = wait_until(lambda: (it := client.live()).mean and len(it.mean.frames) > 5 and it, 60)
         page.fill("#live-min-peaks", "12")
