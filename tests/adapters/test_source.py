@@ -16,7 +16,6 @@ import pytest
 
 from beamloop.adapters.gateway.lateness import QUIET_S
 from beamloop.adapters.gateway.messages import End, Image, Start
-from beamloop.adapters.source.copying import Copier
 from beamloop.adapters.source.frames import GeneratorSource, Runs
 from beamloop.adapters.source.knobs import PlainKnobs
 from beamloop.api.client.client import connect
@@ -39,13 +38,13 @@ INSTRUMENT = InstrumentConfig("gateway:1", "gateway:2", {"jet_um": KnobConfig((-
 PIXELS = np.zeros((2, 2), np.uint16)
 
 
-def messages_of(*items, stream_delay_s=0.1, n_copiers=1):
+def messages_of(*items, stream_delay_s=0.1):
     detector, tags = (
         DetectorConfig("", 100, stream_delay_s=stream_delay_s),
         TagsConfig(("off", "on"), "sender"),
     )
     cluster = SimpleNamespace(detector=detector, tags=tags, values={"pulse_id": "int", "x_mm": "float"})
-    runs = Runs(cluster, "source", Copier(n_copiers))
+    runs = Runs(cluster, "source")
     return [message for item in items for message in runs.messages(item, 0.0)]
 
 
@@ -110,7 +109,7 @@ def test_an_item_of_another_form_is_refused(item):
 @pytest.mark.parametrize(("dtype", "turned"), [(">i4", True), ("<i4", False)])
 def test_a_large_frame_is_copied_whole_and_in_this_machine_s_byte_order(dtype, turned):
     pixels = np.arange(1 + 2051 * 1030, dtype=dtype)[1:].reshape(1030, 2051)
-    _, image = messages_of((1, pixels := pixels.T if turned else pixels), n_copiers=3)
+    _, image = messages_of((1, pixels := pixels.T if turned else pixels))
     assert (image.pixels.dtype, image.pixels.flags.c_contiguous) == (np.int32, True)
     assert np.array_equal(image.pixels, pixels)
     assert pixels.flags.writeable
@@ -123,7 +122,7 @@ def test_each_receiver_has_its_turn_before_the_counter_misses_it(n_receivers):
     host = SimpleNamespace(random=world.random, now=world.now)
 
     async def fetch_all():
-        source, began = GeneratorSource(host, cluster, list, Copier(), n_receivers), world.now()
+        source, began = GeneratorSource(host, cluster, list, n_receivers), world.now()
         await asyncio.gather(*(source.fetch() for _ in range(n_receivers)))
         assert world.now() - began < QUIET_S / 2
 

@@ -15,7 +15,6 @@ from typing import Any
 import numpy as np
 
 from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
-from beamloop.adapters.source.copying import Copier
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import NO_TAG
@@ -38,8 +37,7 @@ _UNDATED = (
 class Runs:
     """Sorts frames into runs. A number that does not rise begins the next."""
 
-    def __init__(self, cluster: Cluster, name: str, copier: Copier) -> None:
-        self._copier = copier
+    def __init__(self, cluster: Cluster, name: str) -> None:
         self._detector, self._name, self._declared = cluster.detector, name, cluster.values
         self._tags = {tag: place for place, tag in enumerate(cluster.tags.names)}
         self._serial, self._first_number, self._last_number, self._first_time_s = 0, 0, math.inf, 0.0
@@ -109,7 +107,7 @@ class Runs:
         return image._replace(
             values=own,
             warnings=warnings,
-            pixels=self._copier.copy_of(frame, dtype).reshape(-1, frame.shape[-1]),
+            pixels=np.array(frame, dtype, order="C").reshape(-1, frame.shape[-1]),
             slot=slot,
             monitor=_number(values.get("monitor")),
             photon_ev=_number(values.get("photon_ev")),
@@ -125,15 +123,10 @@ class GeneratorSource:
     """All receivers fetch from it. It calls `function` at the first fetch."""
 
     def __init__(
-        self,
-        host: Host,
-        cluster: Cluster,
-        function: Callable[[], Iterable[Any]],
-        copier: Copier,
-        n_receivers: int,
+        self, host: Host, cluster: Cluster, function: Callable[[], Iterable[Any]], n_receivers: int
     ) -> None:
         self._host, self._function = host, function
-        self._runs = Runs(cluster, f"source-{host.random.getrandbits(62):x}", copier)
+        self._runs = Runs(cluster, f"source-{host.random.getrandbits(62):x}")
         self._thread = threading.Thread(target=self._read, name="source", daemon=True)
         self._room = threading.Condition()  # It guards the next three.
         self._queued: list[Parsed] = []

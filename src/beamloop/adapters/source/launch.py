@@ -10,7 +10,6 @@ from typing import Any
 
 from beamloop.adapters.gateway import serving
 from beamloop.adapters.gateway.clock import ClockReading
-from beamloop.adapters.source.copying import Copier
 from beamloop.adapters.source.frames import GeneratorSource
 from beamloop.adapters.source.knobs import PlainKnobs
 from beamloop.config.cluster import Cluster
@@ -21,7 +20,6 @@ from beamloop.errors import InputError
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 
-_CORES_A_COPIER, _MOST_COPIERS = 8, 4
 _GIL_TURN_S = 0.0002  # The generator's thread waits this long for the interpreter after each copy.
 
 
@@ -46,7 +44,7 @@ def run_gateway(
         return ClockReading(host.unix_time(), 1e-6)
 
     async def program() -> None:
-        source = GeneratorSource(host, cluster, generator, copier, n_lanes)
+        source = GeneratorSource(host, cluster, generator, n_lanes)
         async with serving.alongside(source.watch(), *[_serve(cluster, plain_knobs)] if plain_knobs else []):
             await serving.run(
                 host,
@@ -59,7 +57,6 @@ def run_gateway(
                 on_stop=postpone_forced_exit,
             )
 
-    (copier := Copier(min(1 + cores // _CORES_A_COPIER, _MOST_COPIERS))).warm_up()
     keep_freed_memory()
     sys.setswitchinterval(_GIL_TURN_S)
     run_process(host.name, program, host.folder, starts_of(cluster, host.name))
