@@ -40,4 +40,7 @@ def test_a_drill_on_real_processes_writes_a_record_that_agrees_with_itself(tmp_p
     assert len(truth) == 1800 and (truth["acked_t"] > truth["t"]).all()
     assert np.array_equal(saved["frame"], truth["frame"]) and (saved["copies"] == 2).all()
     assert np.array_equal(saved["hit"], saved["outcome"] > 0)
+    for result in json.loads((out / "final.json").read_text()):
+        inside = (result["first_frame"] <= saved["frame"]) & (saved["frame"] < (result["end_frame"] or 0))
+        assert saved["counted"][inside & (saved["run"] == result["run"])].sum() == result["edge"]["hits"]
     assert "report.html" in capsys.readouterr().out

@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
+from beamloop.ledger.counting.rules import trait_bits, traits_of
+from beamloop.model.epochs import Epoch
 from beamloop.model.records import CRYSTAL, NO_TAG, OUTCOME, BatchId, Kind, Records, Status, set_sent_tags
 from beamloop.sim.checks import Record
 from beamloop.sim.checks.saving import check_saving
+from beamloop.sim.drill.counted import SCREENED
 from beamloop.sim.drill.readback import Holding, keys_of, saved_table
 from beamloop.sim.record import SAVED, TRUTH
 from beamloop.sim.scenario import parse_scenario
@@ -75,3 +78,25 @@ def test_hits_are_told_from_blanks_whatever_their_checksum_and_tag(checksum, tag
     set_sent_tags(records.rows, np.full(4, tag, np.uint8))
     holding = Holding("edge0", False).read([Stored(BatchId(1, 0), records, True)], np.empty(0, np.int64))
     assert saved_table([holding])["hit"].tolist() == [True, False, False, True]
+
+
+class ScreenedByNumber:
+    """It takes frame 3 for a streak and frames 6 and 9 for ice. Two times under one number are a dispute."""
+
+    def of(self, records):
+        rows, screened = records.rows, np.zeros(len(records.rows), SCREENED)
+        screened["hit"] = (rows["n_peaks"] > 0) & ~np.isin(rows["frame"], [3, 6, 9])
+        screened["hit_if_indexed"] = np.isin(rows["frame"], [6, 9])
+        screened["trait_bits"] = trait_bits(traits_of(rows, Epoch(0, "steady", 1, 0, 99, {})))
+        return screened
+
+
+def test_a_stored_hit_is_counted_unless_it_is_screened_out_without_a_lattice_or_disputed():
+    rival, outcomes = records_for(12, 1), np.zeros(3, OUTCOME)
+    rival.rows["time_s"] += 0.001
+    outcomes["frame"], outcomes["status"] = [3, 6, 9], [Status.INDEXED, Status.INDEXED, Status.FAILED]
+    batches = records_for(0, 16), rival, Records(Kind.OUTCOMES, 1, outcomes, np.empty(0, CRYSTAL))
+    stored = [Stored(BatchId(1, n), records, True) for n, records in enumerate(batches)]
+    saved = saved_table([Holding("edge0", False).read(stored, np.empty(0, np.int64), ScreenedByNumber())])
+    assert saved["frame"][saved["hit"]].tolist() == [0, 3, 6, 9, 12, 15]
+    assert saved["frame"][saved["counted"]].tolist() == [0, 6, 15]

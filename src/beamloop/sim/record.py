@@ -44,6 +44,7 @@ SAVED = np.dtype(
         ("outcome", "u1"),
         ("archive_copies", "u1"),  # Among `copies`.
         ("row_copies", "u1"),  # Of its row and peaks, with or without pixels.
+        ("counted", "?"),  # As a hit in results, where `hit` says only that it was stored as one.
     ]
 )
 

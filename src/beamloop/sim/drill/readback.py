@@ -11,9 +11,10 @@ from pathlib import Path
 import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 
-from beamloop.ledger.counting.rules import are_rows_alone, are_stored_hits, row_rank
-from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, outcome_version
+from beamloop.ledger.counting.rules import are_disputed, are_rows_alone, are_stored_hits, row_rank
+from beamloop.model.records import PEAK, ROW_TYPE, Kind, Records, Status, Table, outcome_rank, outcome_version
 from beamloop.science.pixels import decompress
+from beamloop.sim.drill.counted import SCREENED, Screening
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.sensor import Image
 from beamloop.sim.record import SAVED, Copy, SampledHit
@@ -26,7 +27,7 @@ SAMPLED_HITS = (8, 100)  # At least, and at most.
 _FRAME_BITS = 44
 _NO_RANK = np.iinfo(np.uint64).max
 # `rank` is a `row_rank` or that of `_newest_first`. `whole` is false if pixels are missing.
-_FOUND = np.dtype([("key", "<i8"), ("rank", "<u8"), ("whole", "?")])
+_FOUND = np.dtype([("key", "<i8"), ("rank", "<u8"), ("whole", "?"), ("screened", SCREENED)])
 
 
 def keys_of(runs: Image | int, frames: Image) -> Image:
@@ -41,6 +42,10 @@ def _newest_first(outcomes: Table) -> Table:
     )
 
 
+def _status_in(ranks: Table) -> Table:
+    return np.asarray(ranks >> np.uint64(32) & np.uint64(0xFF))
+
+
 @dataclass
 class Holding:
     """What one node holds."""
@@ -52,8 +57,10 @@ class Holding:
     sampled_frames: dict[int, Records] = field(default_factory=dict)
     sampled_outcomes: list[tuple[int, Records]] = field(default_factory=list)
 
-    def read(self, batches: Iterable[Stored], sampled: Image) -> "Holding":
-        """`sampled` are keys."""
+    def read(
+        self, batches: Iterable[Stored], sampled: Image, screening: Screening | None = None
+    ) -> "Holding":
+        """`sampled` are keys. Without `screening`, no frame will count as a hit."""
         alike = defaultdict[tuple[Kind, int], list[Stored]](list)
         for stored in batches:
             if stored.records.kind != Kind.CONTROL_LOG:
@@ -70,6 +77,9 @@ class Holding:
                 found["rank"] = row_rank(rows, kind)
                 found["whole"] = np.repeat([it.whole for it in some], sizes) | (rows["pixel_bytes"] == 0)
                 found["whole"] &= kind == Kind.FRAMES
+                if screening:
+                    peaks = np.frombuffer(b"".join([it.records.details.tobytes() for it in some]), PEAK)
+                    found["screened"] = screening.of(Records(kind, run, rows, peaks))
                 self.frames.append(found)
             for place in np.flatnonzero(np.isin(found["key"], sampled)).tolist():
                 number, key = int(np.searchsorted(ends, place, "right")), int(found["key"][place])
@@ -87,8 +97,8 @@ class Holding:
         self.sampled_outcomes += other.sampled_outcomes
 
 
-def holding_in_segment(folder: Path, name: str, sampled: Image) -> Holding:
-    return Holding(folder.name, False).read(read_segment(folder, name), sampled)
+def holding_in_segment(folder: Path, name: str, sampled: Image, screening: Screening | None) -> Holding:
+    return Holding(folder.name, False).read(read_segment(folder, name), sampled, screening)
 
 
 def saved_table(holdings: Sequence[Holding]) -> Table:
@@ -97,15 +107,14 @@ def saved_table(holdings: Sequence[Holding]) -> Table:
         own = list(threads.map(_distinct, ([table["key"] for table in it.frames] for it in holdings)))
         keys = _distinct(own)
         frames = [list(threads.map(partial(_placed, keys), it.frames)) for it in holdings]
-        outcomes = threads.map(partial(_placed, keys), (table for it in holdings for table in it.outcomes))
+        outcomes = list(threads.map(partial(_placed, keys), chain(*(it.outcomes for it in holdings))))
         ranks, outcome_ranks = threads.map(partial(_lowest_ranks, len(keys)), (chain(*frames), outcomes))
         helds = list(threads.map(partial(_held, ranks), frames))
     saved = np.zeros(len(keys), SAVED)
     saved["run"], saved["frame"] = np.divmod(keys, 1 << _FRAME_BITS)
     saved["hit"] = are_stored_hits(ranks)
-    saved["outcome"] = np.where(
-        outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32) & np.uint64(0xFF)
-    )
+    saved["counted"] = _counted(ranks, chain(*frames), outcomes)
+    saved["outcome"] = np.where(outcome_ranks == _NO_RANK, 0, _status_in(outcome_ranks))
     for holding, held in zip(holdings, helds, strict=True):
         saved["copies"] += held
         saved["archive_copies"] += held & holding.is_archive
@@ -140,6 +149,21 @@ def _held(ranks: Image, placed: Iterable[tuple[Image, Table]]) -> Image:
     for places, table in placed:
         held[places[table["whole"] & (table["rank"] == ranks[places])]] = True
     return held
+
+
+def _counted(
+    ranks: Image, frames: Iterable[tuple[Image, Table]], outcomes: Iterable[tuple[Image, Table]]
+) -> Image:
+    """Whether each frame counts as a hit. Its record of the lowest rank decides, unless its number is disputed."""
+    indexed, hit, bits = np.zeros(len(ranks), bool), np.zeros(len(ranks), bool), np.zeros_like(ranks)
+    for places, table in outcomes:
+        indexed[places[_status_in(table["rank"]) == Status.INDEXED]] = True
+    for places, table in frames:
+        screened = table["screened"]
+        passes = screened["hit"] | (screened["hit_if_indexed"] & indexed[places])
+        hit[places[passes & (table["rank"] == ranks[places])]] = True
+        np.bitwise_or.at(bits, places, screened["trait_bits"].copy())
+    return hit & ~are_disputed(bits)
 
 
 def choose_sample(camera: Camera, frames: Table, acked: Image) -> Image:

@@ -117,6 +117,7 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
         for crash in rig.crashes:
             journal.write("crashes", Crash(*crash))
     (out / "final.json").write_bytes(msgspec.json.encode(audience.historian.epochs))
+    await tables.read_epochs()
     return tables
 
 

@@ -9,14 +9,19 @@ from itertools import repeat
 from pathlib import Path
 
 import numpy as np
+from numpy.lib.recfunctions import drop_fields
 
+from beamloop.adapters.parts import ended_epochs
 from beamloop.adapters.processes import process_pool
+from beamloop.adapters.snapshot import Snapshot, read_again
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.epoch_map import EpochMap
 from beamloop.errors import Unreachable
 from beamloop.model.records import FRAME_KINDS, Kind, Table
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.host import Host
 from beamloop.sim.beamline.instrument import SimulatedInstrument
+from beamloop.sim.drill.counted import Screening
 from beamloop.sim.drill.readback import (
     Holding,
     choose_sample,
@@ -34,6 +39,7 @@ from beamloop.storage.offline import Stored, segment_names
 _KINDS = (*FRAME_KINDS, Kind.OUTCOMES)
 _NODES_AT_ONCE = 4
 _SEGMENTS_A_PROCESS = 16  # Fewer do not repay its start.
+_SEGMENTS_A_CHUNK = 4
 _MOST_PROCESSES = 32
 _TRIES_IN_A_ROW = 5
 
@@ -59,7 +65,7 @@ async def whole_log(host: Host, node: Node) -> AsyncIterator[Delivery]:
 
 
 class Tables:
-    """Make it before the first frame. After the last, call `close`, one of the two readers, and `write`."""
+    """Make it before the first frame. After the last, call `read_epochs`, `close`, a reader, and `write`."""
 
     def __init__(self, cluster: Cluster, instrument: SimulatedInstrument) -> None:
         self._cluster, self._instrument = cluster, instrument
@@ -67,6 +73,13 @@ class Tables:
         self._sent = np.zeros(instrument.truth.timing.end_tick, bool)
         self._acked_t = np.full(len(self._sent), np.nan)
         instrument.on_delivery = self._note
+        self._screening: Screening | None = None
+
+    async def read_epochs(self) -> None:
+        """While the cluster still runs. If its control store does not answer, saved.npy will lack `counted`."""
+        with suppress(Unreachable):
+            now = await read_again(Snapshot(host_in(self._cluster, "drill"), self._cluster, EpochMap(), {}))
+            self._screening = Screening(now.cluster, now.map.geometries, ended_epochs(now.map, now.results))
 
     def close(self) -> None:
         self._instrument.on_delivery = lambda deliveries: None
@@ -107,7 +120,9 @@ class Tables:
             if count > 1
             else nullcontext() as pool
         ):
-            found = (pool.map if pool else map)(holding_in_segment, folders, names, repeat(self._sampled))
+            arguments = holding_in_segment, folders, names, repeat(self._sampled), repeat(self._screening)
+            # The segments of one chunk share the work of setting up the screening.
+            found = pool.map(*arguments, chunksize=_SEGMENTS_A_CHUNK) if pool else map(*arguments)
             for folder, part in zip(folders, found, strict=True):
                 holdings[folder].include(part)
         return list(holdings.values())
@@ -129,12 +144,16 @@ class Tables:
         with ThreadPoolExecutor() as threads:
             tables = (
                 threads.submit(np.save, out / "truth.npy", self._truth),
-                threads.submit(lambda: np.save(out / "saved.npy", saved_table(holdings))),
+                threads.submit(lambda: np.save(out / "saved.npy", self._saved(holdings))),
             )
             samples = sampled_hits(self._camera, self._sample, self._sample_runs, holdings)
             for table in tables:
                 table.result()
         write_samples(out / "samples.npz", samples)  # It is the last, and shows that the record is whole.
+
+    def _saved(self, holdings: list[Holding]) -> Table:
+        saved = saved_table(holdings)
+        return saved if self._screening else np.asarray(drop_fields(saved, "counted", usemask=False))
 
     def _note(self, deliveries: Table) -> None:
         self._sent[deliveries["tick"]] = True
@@ -146,7 +165,8 @@ class Tables:
             if (held := (await log.holdings(10.0))[node.name]) is None:
                 return
             async for batches, _ in whole_log(host, node):
-                holding.read((Stored(*it, it[0] in held.whole) for it in batches), self._sampled)
+                stored = (Stored(*it, it[0] in held.whole) for it in batches)
+                holding.read(stored, self._sampled, self._screening)
                 for batch, records in batches:
                     keys = keys_of(records.run, records.rows["frame"]).tolist()
                     if records.kind == Kind.FRAMES and batch in held.whole and not sampled.isdisjoint(keys):
