@@ -37,7 +37,11 @@ from beamloop.sim.site import Secrets, scenario_nodes, write_site
 from tests.api.support import demo_process, free_address, read_until
 from tests.api.test_user_metrics_system import ROOT, TABLES, running
 
-PAGES = {page.stem: page.read_text() for page in sorted((ROOT / "docs").rglob("*.md"))}
+PAGES = {
+    page.stem: page.read_text()
+    for page in sorted((ROOT / "docs").rglob("*.md"))
+    if page.parent.name != "generated"
+}
 DEMO = demo_scenario(cores=1)
 # Few hits, so that merging them and indexing them again is quick, and a beam centre for the advice to correct.
 SCENARIO = replace(

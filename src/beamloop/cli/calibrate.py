@@ -27,7 +27,7 @@ def calibrate(
     geom: Annotated[
         Path | None, typer.Option(help="A geometry that says where the darks' frames lie.")
     ] = None,
-    out: Annotated[Path, typer.Option("--out", "-o")] = Path("calibration.npz"),
+    out: Annotated[Path, typer.Option("--out", "-o", help="The file to write.")] = Path("calibration.npz"),
     ignore_field: Annotated[list[str] | None, typer.Option(help="As for `replay`.")] = None,
     storage_cell: Annotated[
         int | None,

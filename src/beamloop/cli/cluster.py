@@ -106,9 +106,11 @@ def save(cluster_file: ClusterFile = _USUAL) -> None:
 
 @cluster.command()
 def pause(
-    machine: str,
+    machine: Annotated[str, typer.Argument(help="Its name in the cluster file.")],
     cluster_file: ClusterFile = _USUAL,
-    seconds: Annotated[int, typer.Option(min=0, help="When it ends by itself. 0 ends it now.")] = 120,
+    seconds: Annotated[
+        int, typer.Option(min=0, help="When it ends by itself, up to 1800. 0 ends it now.")
+    ] = 120,
 ) -> None:
     """Say that a machine is about to restart, so that its absence starts no repair."""
     from beamloop.config.file import read_cluster

@@ -50,6 +50,7 @@ GROUPS = {
         "pv",
     ),
     "To test it": ("drill", "simulate"),
+    "To look things up": ("reference",),
 }
 PYTHON_NAMES = {
     "try": "trial",
@@ -72,6 +73,22 @@ def beamloop(
     """Save every frame's reduced record, and say within seconds whether a change of setting helped."""
 
 
+def make_command(only: str = "") -> typer.Typer:
+    """With the subcommand `only`, or with all if there is none of that name."""
+    app = typer.Typer(
+        callback=beamloop, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
+    )
+    groups = {name: title for title, names in GROUPS.items() for name in names}
+    for name in [only] if only in groups else groups:
+        module = PYTHON_NAMES.get(name, name)
+        command = getattr(import_module(f"beamloop.cli.{module}"), module)
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, rich_help_panel=groups[name])
+        else:
+            app.command(name, rich_help_panel=groups[name])(command)
+    return app
+
+
 def main(arguments: list[str] | None = None) -> None:
     """Always ends in `SystemExit`."""
     arguments = sys.argv[1:] if arguments is None else arguments
@@ -79,19 +96,8 @@ def main(arguments: list[str] | None = None) -> None:
         sys.stdout, io.TextIOWrapper
     ):  # Names from users' files need not fit the terminal's encoding.
         sys.stdout.reconfigure(errors="backslashreplace")
-    app = typer.Typer(
-        callback=beamloop, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
-    )
-    groups = {name: title for title, names in GROUPS.items() for name in names}
-    for name in [name for name in groups if name in arguments[:1]] or groups:
-        module = PYTHON_NAMES.get(name, name)
-        command = getattr(import_module(f"beamloop.cli.{module}"), module)
-        if isinstance(command, typer.Typer):
-            app.add_typer(command, name=name, rich_help_panel=groups[name])
-        else:
-            app.command(name, rich_help_panel=groups[name])(command)
     try:
-        app(arguments, prog_name="beamloop")
+        make_command(arguments[0] if arguments else "")(arguments, prog_name="beamloop")
     except* BeamloopError as errors:
         first: BaseException = errors
         while isinstance(first, BaseExceptionGroup):

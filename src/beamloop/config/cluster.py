@@ -27,17 +27,26 @@ _FOLDER_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 
 
 class Node(Section, frozen=True):
+    """One process of the cluster. Write a `[[node]]` table for each."""
+
     name: str
+    """The node's name, which also names its data folder."""
     role: Role
-    # host:port. The next port is reserved too: an edge node takes frames there, and etcd meets its peers.
+    """The job that the process does."""
     address: str = ""
-    machine: str | None = None  # Where `beamloop up` starts it. By default, the host in its address.
-    # Nodes that fail together. Second copies go to another rack, and so outlast this one. Only the site knows its
-    # racks, so there is no default. Name them if machines share power or a switch. See journal/two-copy-log.md.
+    """Where it listens, as `host:port` with IPv4. It takes the next port too. A worker needs no address."""
+    machine: str | None = None
+    """The machine on which `beamloop up` starts it. By default, that is the host in its address."""
     rack: str | None = None
-    slots: Annotated[int, Meta(ge=1)] = 1  # Worker: hits indexed at once.
-    threads: Annotated[int, Meta(ge=0)] = 0  # Edge: blocks reduced at once. 0: one for each core.
-    disk_gib: Positive | None = None  # Edge and archive: the most that it may store.
+    """A name for nodes that can fail together. The second copy of a frame goes to another rack. Only you know your
+    racks, so there is no default: name them if machines share power or a switch (journal/two-copy-log.md)."""
+    slots: Annotated[int, Meta(ge=1)] = 1
+    """For a worker: how many hits it indexes at once."""
+    threads: Annotated[int, Meta(ge=0)] = 0
+    """For an edge node: the most blocks of frames that it, or each of its lanes, reduces at once. 0 means one for each
+    core."""
+    disk_gib: Positive | None = None
+    """For an edge or archive node: the most that it may store of each experiment. By default, it may fill the disk."""
 
     def __post_init__(self) -> None:
         if self.address:
@@ -61,27 +70,45 @@ def machine_of(node: Node) -> str:
 
 
 class Cluster(Section, frozen=True):
+    """One TOML file describes every machine. Nodes read it when they start, and a misspelt key is an error."""
+
     detector: DetectorConfig
+    """The frames, and how they are reduced."""
     instrument: InstrumentConfig
+    """The frame counter and the knobs."""
     indexing: IndexingConfig
+    """The unit cell and the indexer."""
     node: tuple[Node, ...]
+    """The processes of the cluster."""
     store: StoreConfig = StoreConfig()
+    """The database of commands, epochs and results."""
     verdicts: VerdictConfig = VerdictConfig()
+    """How small a change counts as no change."""
     tags: TagsConfig = TagsConfig()
-    values: dict[str, ValueType] = {}  # What each shot has of its own, such as a pulse id or a position.
-    # For an export's manifest, such as the proposal. NXmx masters take `instrument`, `source` and `proposal`.
+    """Kinds of frame that are counted apart."""
+    values: dict[str, ValueType] = {}
+    """The names and types of up to 32 values that each shot has, such as `delay_ps = "float"`. Both types have 64 bits,
+    and `pulse_id` must be an `int`."""
     metadata: dict[str, Any] = {}
+    """Anything that an export's manifest should record. NXmx files take `instrument`, `source` and `proposal` from it.
+    """
     metrics: dict[MetricName, MetricConfig] = {}
-    # A folder of secrets, with which peers are authenticated and the link is encrypted. It must be made first, by
-    # `beamloop init`, so there is no default. Any address but loopback needs it. See journal/api-safety.md.
+    """Functions of your own, by name."""
     credentials: str | None = None
-    data: str = DEFAULT_DATA  # Each node keeps its files in a folder of its name below this one.
-    experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.
-    earlier_experiments: tuple[
-        str, ...
-    ] = ()  # Names that `experiment new` has left behind, and will not use again.
-    folder: str = "."  # What relative paths start from: where the cluster file lies.
-    token_generation: Annotated[int, Meta(ge=0)] = 0  # Raising it replaces the API's tokens, as after a leak.
+    """The folder of secrets with which nodes authenticate each other and encrypt the link. There is no default, because
+    `beamloop init` must make it first. Without it, nodes listen only on loopback, and admit only their own user and
+    root. Where the kernel cannot tell users apart, `beamloop up` makes `DATA/.credentials` (journal/api-safety.md)."""
+    data: str = DEFAULT_DATA
+    """The data folder. Each node keeps its files in `DATA/NAME`, and the logs are in `DATA/.logs`."""
+    experiment: str = DEFAULT_EXPERIMENT
+    """The name of the current beam time. With any name but the default, the nodes' folders lie below
+    `DATA/experiments/NAME`."""
+    earlier_experiments: tuple[str, ...] = ()
+    """The names of earlier experiments, which cannot be used again. `beamloop experiment new` writes this key."""
+    folder: str = "."
+    """The folder from which relative paths start. By default, it is the one that holds the cluster file."""
+    token_generation: Annotated[int, Meta(ge=0)] = 0
+    """Raise this number to replace the API's tokens, for example after one has leaked."""
 
     def __post_init__(self) -> None:
         if not _FOLDER_NAME.fullmatch(self.experiment):

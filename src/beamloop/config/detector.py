@@ -26,25 +26,39 @@ class Thresholds(Section, frozen=True):
 
 
 class DetectorConfig(Section, frozen=True):
-    geometry: str  # A CrystFEL .geom file.
-    rate_hz: Positive  # Mean frame rate. Time slices and windows are cut by frame number at this rate.
-    # These two replace the geometry's values, or supply those that it lacks.
+    """You can also change the geometry, the calibration, the mask and the three thresholds with `beamloop steer`."""
+
+    geometry: str
+    """The path of a CrystFEL `.geom` file."""
+    rate_hz: Positive
+    """The mean frame rate. beamloop uses it to divide frame numbers into seconds."""
     distance_mm: float | None = None
+    """The detector distance. It replaces the geometry's, or supplies one that the geometry lacks."""
     photon_ev: Positive | None = None
-    calibration: str | None = None  # An .npz with `pedestal` and `gain`. None: pixels are photon counts.
-    mask: str | None = None  # An .npy that is true for bad pixels.
-    # More pixels to mask, as ranges such as "0-511,1024-1535". A gateway steers it when a module dies or returns.
+    """The photon energy. It replaces the geometry's, or supplies one that the geometry lacks."""
+    calibration: str | None = None
+    """The path of an `.npz` file from `beamloop calibrate`. Without one, pixel values must be photon counts."""
+    mask: str | None = None
+    """The path of an `.npy` array that is true for bad pixels. It adds to the geometry's bad regions and masks."""
     dead_rows: str | None = None
+    """Further rows to mask, as ranges such as "0-511,1024-1535". The JUNGFRAU gateway sets this when a module dies or
+    returns, so use `mask` to hide a module for good."""
     min_peaks: int = 12
+    """A frame with at least this many peaks is a hit. The range is 1 to 4096."""
     false_peaks: float = 0.05
+    """How many peaks photon noise may give in a frame, on average. The peak finder's threshold follows from this. It
+    may be at most a quarter of `min_peaks`."""
     lone_pixels: bool = False
+    """Whether one bright pixel counts as a peak. Set it if the pixels are larger than the spots."""
     resend_window_s: Positive = 5.0
-    # For a DECTRIS stream that cannot be dated: the longest from the start of an exposure to a waiting gateway.
-    # With it, such a stream gives fresh results. It is off because it makes the gateway ignore all dates, so that a
-    # backlog can go unseen. Set it only if the dates are absent or wrong. See journal/detector-clock.md.
+    """How long a lane keeps the raw pixels of a frame that is not saved yet. It keeps the frame's record for 60 s."""
     stream_delay_s: Positive | None = None
-    # The share of the beam whose electric field lies along the geometry's x: 1 horizontal, 0 vertical, 0.5 unpolarised.
+    """For a DECTRIS stream whose frames cannot be dated: the longest time from the start of an exposure until it
+    reaches the gateway. With it, such a stream gives fresh results. It is off because the gateway then ignores all
+    dates, and can overlook a backlog. Set it only if the dates are absent or wrong (journal/detector-clock.md)."""
     polarisation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
+    """For merging and export: the share of the beam whose electric field lies along the geometry's x axis. 1 is
+    horizontal, 0 is vertical, and 0.5 is unpolarised."""
 
     @property
     def thresholds(self) -> Thresholds:

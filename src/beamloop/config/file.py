@@ -33,7 +33,7 @@ def read_cluster(path: Path) -> Cluster:
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text ({error}). Save it as UTF-8.") from None
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise InputError(f"{path}: {error}. docs/how-to/operating.md lists the keys.") from None
+        raise InputError(f"{path}: {error}. `beamloop reference cluster-file` lists the keys.") from None
     for role, least in _NEEDED.items():
         if (count := len(cluster.nodes(role))) < least:
             raise InputError(

@@ -58,22 +58,38 @@ def split_ioc(ioc: str) -> tuple[str, int | None]:
 
 
 class KnobConfig(Section, frozen=True):
-    limits: tuple[float, float] | None = None  # None: the knob takes a name, as `sample` does.
-    tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001  # Readbacks closer than this are one position.
-    # After a move, how long until the beam sees its effect. None: at once, but see `knobs_lacking_a_lag`.
+    """Anything that you can steer. Write an `[instrument.knobs.NAME]` table for each."""
+
+    limits: tuple[float, float] | None = None
+    """The lowest and the highest target. A knob without limits takes a name, as `sample` does. `distance_mm` and
+    `photon_ev` need limits."""
+    tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001
+    """Readbacks that are closer than this count as one position. Set it above the encoder's noise."""
     lag_s: Seconds | None = None
-    pv: str | None = None  # An EPICS motor record. Otherwise the knob is the gateway's, unless it is manual.
-    stall_s: Seconds = 0.8  # A record that rests off its target for this long has stalled.
-    manual: bool = False  # It has no motor and no readback: a person sets it, and confirms.
-    start: float | str | None = None  # A manual knob's value until it is first set.
-    # Whether frames that were taken at its different values belong to one data set. None: only `ALIGNMENT_KNOBS` do.
+    """The time from the end of a move until the beam sees its effect. It is 0 unless you give it, but `sample` requires
+    it, as does any knob with one of these words in its name: buffer, concentration, dilution, flow, flowrate, ligand,
+    mixing, substrate. Without it, the agent rejects moves of such a knob, and waits 60 s after a turn by hand."""
+    pv: str | None = None
+    """The name of the EPICS motor record that moves the knob. Without it, the gateway at `motors` moves the knob."""
+    stall_s: Seconds = 0.8
+    """A motor record that rests away from its target for this long has stalled."""
+    manual: bool = False
+    """Whether the knob has no motor and no readback, so that a person sets it and confirms that."""
+    start: float | str | None = None
+    """The value of a manual knob until it is first set."""
     alignment: bool | None = None
-    # The longest that a move may upset the jet after `lag_s`. Verdicts wait for this long, whatever the `kind` is.
-    # None: `beamloop commission` has measured it, or else a cautious wait holds. See journal/knob-kinds.md.
+    """Whether frames that were taken at different values of this knob belong to one data set. By default, that is so
+    only for `distance_mm`, `dilution` and `jet_um`."""
     upset_s: Seconds | None = None
-    ioc: str | None = None  # The address of the IOC that has `pv`: see `split_ioc`.
-    # Only a knob of the kind "jet" can upset the jet. None: see `usual_kind`.
+    """The longest time for which a move can disturb the jet, after `lag_s`. Verdicts wait for this long, whatever the
+    `kind`. Without it, a knob of the kind `jet` gets the time that `beamloop commission` has measured, or else a
+    cautious wait (journal/knob-kinds.md)."""
+    ioc: str | None = None
+    """The IPv4 address of the IOC that serves `pv`, optionally with its port."""
     kind: KnobKind | None = None
+    """Only a knob of the kind `jet` can disturb the jet. By default, the name decides. `distance_mm`, `detector_*`,
+    `det_*`, `camera_length*` and `clen*` are `detector`. `pump_delay*`, `laser_delay*`, `pump_probe_delay*`,
+    `delay_fs`, `delay_ps` and `delay_ns` are `timing`. Every other name is `jet`."""
 
     @property
     def declared_lag_s(self) -> float:
@@ -116,22 +132,36 @@ def _with_upset_of_its_kind(name: str, knob: KnobConfig) -> KnobConfig:
 
 
 class InstrumentConfig(Section, frozen=True):
-    counter: str  # Where the detector's frame counter answers, as host:port.
-    motors: str | None = None  # Where the knobs answer, as host:port.
-    knobs: dict[str, KnobConfig] = {}  # `distance_mm`, if present, replaces the geometry's camera length.
-    readback_lag_s: Seconds = 0.0  # How old a readback may be. The agent measures a longer one.
-    # How old a reading of the counter may be, one exposure included. If it is left out, `DEFAULT_COUNTER_LAG_S`.
+    """Frames are counted under the right setting only if the lags here, and each knob's, are upper bounds."""
+
+    counter: str
+    """Where the detector's frame counter answers, as `host:port`. A gateway listens at this address."""
+    motors: str | None = None
+    """Where the gateway that moves the knobs answers, as `host:port`."""
+    knobs: dict[str, KnobConfig] = {}
+    """The knobs, by name. One that is called `distance_mm` replaces the geometry's camera length."""
+    readback_lag_s: Seconds = 0.0
+    """How old a knob's readback can be. A knob with a `pv` requires it. The agent also times a gateway's last 16 moves,
+    and uses the longest lag that it finds, up to 2 s beyond the one in force."""
     counter_lag_s: Seconds = math.nan
-    move_timeout_s: Seconds = 120.0  # A move that takes longer is stopped.
-    # A PV that counts the images of the present acquisition, so that a series' last ones show as missing if they never
-    # arrive. Not every IOC counts exposures, so there is no default. Set it if yours does: journal/counter-steps.md.
+    """How old a reading of the frame counter can be, including one exposure. It is 0.25 unless you give it, and
+    `counter_pv` requires it."""
+    move_timeout_s: Seconds = 120.0
+    """The agent stops a move, or the loading of a file, that takes longer than this. It gives up a move that it could
+    not send by then, but never a stop."""
     counter_pv: str | None = None
-    # Where further DECTRIS gateways answer for `counter`, so that the run goes on when its gateway dies. Each needs an
-    # address, so there is no default. Set it if a second machine can reach the detector: journal/dectris-gateway.md.
+    """An EPICS PV that counts the exposures of the present acquisition. With it, the last images of a series are listed
+    as missing if they never arrive. There is no default, because not every IOC counts exposures. Set it if yours does
+    (journal/counter-steps.md)."""
     standby_counters: tuple[str, ...] = ()
-    counter_ioc: str | None = None  # The address of the IOC that has `counter_pv`: see `split_ioc`.
-    # What brings the sample. A chip has empty parts, so a fall in hits or in the solvent ring raises no alarm.
+    """The addresses of further DECTRIS gateways, which answer for `counter` so that a run goes on when its gateway
+    dies. Each needs its own address, so there is no default. Set it if a second machine can reach the detector
+    (journal/dectris-gateway.md)."""
+    counter_ioc: str | None = None
+    """The IPv4 address of the IOC that serves `counter_pv`, optionally with its port."""
     delivery: Literal["jet", "chip"] = "jet"
+    """What brings the sample. A chip has empty parts, so with `chip` a fall in the hits or the solvent ring raises no
+    alarm."""
 
     @property
     def counters(self) -> tuple[str, ...]:
@@ -188,16 +218,23 @@ class InstrumentConfig(Section, frozen=True):
 
 
 class StoreConfig(Section, frozen=True):
-    # With "etcd", results and steering go on while a store node is down. It is not the default, since it needs three
-    # machines and the program `etcd`. Choose it if you have three, as `beamloop init` does: journal/etcd-members.md.
+    """The control store holds the commands, the epochs and the published results."""
+
     kind: Literal["sqlite", "etcd"] = "sqlite"
-    endpoints: tuple[
-        str, ...
-    ] = ()  # The client URLs of an existing etcd cluster. None: store nodes run their own.
-    prefix: str = "beamloop"  # Keys lie below it. Two clusters that share an etcd need different ones.
-    authority: str | None = None  # PEM files, for `https` endpoints.
+    """With `etcd`, results and steering go on while one store node is down. It is not the default, because it needs
+    three machines and the program `etcd`. Choose it if you have three, as `beamloop init` does
+    (journal/etcd-members.md)."""
+    endpoints: tuple[str, ...] = ()
+    """The client URLs of an etcd cluster that you run yourself. Without them, each store node runs a member of its own.
+    """
+    prefix: str = "beamloop"
+    """The prefix of all keys in etcd. Two clusters that share an etcd need different prefixes."""
+    authority: str | None = None
+    """For `https` endpoints: the PEM file of the certificate authority."""
     certificate: str | None = None
+    """The PEM file of the client certificate."""
     key: str | None = None
+    """The PEM file of the client's private key."""
 
     def __post_init__(self) -> None:
         if self.endpoints and self.kind != "etcd":

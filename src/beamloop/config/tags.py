@@ -11,9 +11,16 @@ _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.+-]*")
 
 
 class TagsConfig(Section, frozen=True):
-    names: tuple[str, ...] = ()  # The others are compared with the first.
-    by: TagSource | None = None  # What gives a frame its tag.
-    pattern: tuple[str, ...] = ()  # For the frame or slot numbers 0, 1, 2 and so on. By default, `names`.
+    """Tags mark kinds of frame that are counted apart, such as those with and without a pump laser."""
+
+    names: tuple[str, ...] = ()
+    """2 to 64 names, each of up to 24 letters, digits and `_.+-`. The other tags are compared with the first. With more
+    than eight, tags get counts but no verdicts."""
+    by: TagSource | None = None
+    """What gives a frame its tag: the sender, or the place of its frame number or slot in `pattern`."""
+    pattern: tuple[str, ...] = ()
+    """The tags of the frame or slot numbers 0, 1, 2 and so on, which then repeat. It may be 1,024 long. By default, the
+    `names` take turns."""
 
     def __post_init__(self) -> None:
         if not (self.names or self.by or self.pattern):

@@ -5,10 +5,12 @@ from beamloop.errors import InputError
 
 
 class VerdictConfig(Section, frozen=True):
-    rate_margin: float = (
-        0.1  # For hit rate, indexing rate and yield. A change that is surely within it is "same".
-    )
+    """A change that is surely smaller than its margin gets the verdict `same`. Each margin is a fraction below 0.5."""
+
+    rate_margin: float = 0.1
+    """The margin for the hit rate, the indexing rate and the yield."""
     resolution_margin: float = 0.03
+    """The margin for the resolution."""
 
     def __post_init__(self) -> None:
         for name, margin in ("rate_margin", self.rate_margin), ("resolution_margin", self.resolution_margin):

@@ -22,7 +22,7 @@ FIRST_PORT = 7400
 
 _HEAD = """\
 # One file for both sites. Copy this folder to every machine as `beamloop init` said, and run `beamloop up` there.
-# Paths are relative to this file. docs/how-to/operating.md lists every key.
+# Paths are relative to this file. `beamloop reference cluster-file` lists every key.
 credentials = "credentials"
 data = "data"
 

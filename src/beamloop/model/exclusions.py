@@ -14,11 +14,14 @@ _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
 class LeaveOut(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """What a command asks to be left out: all that these epochs hold so far, or some seconds of one."""
+    """Frames to leave out of their data sets. Nothing is deleted, and no verdict changes."""
 
     epochs: Annotated[tuple[_Number, ...], msgspec.Meta(min_length=1, max_length=MOST_EPOCHS)]
+    """The epochs whose frames so far are left out."""
     note: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    seconds: tuple[_Seconds, _Seconds] | None = None  # From and to, counted from the epoch's first frame.
+    """Why they are left out, in up to 200 characters."""
+    seconds: tuple[_Seconds, _Seconds] | None = None
+    """For one epoch: only the frames between these two times, counted from its first frame."""
 
 
 class Exclusion(msgspec.Struct, frozen=True):

@@ -41,19 +41,23 @@ class Indexing(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """What a command asks to be indexed again. See `control.agent.corrections` for what is left out."""
+    """A correction of the geometry or the cell. With neither, earlier epochs get those that are in force now."""
 
-    geometry: str | None = None  # The text of a geometry file.
-    cell: str | None = None  # The text of a cell file.
+    geometry: str | None = None
+    """The text of a geometry file."""
+    cell: str | None = None
+    """The text of a cell file."""
     epochs: tuple[Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)], ...] | None = None
-    # In place of `geometry`: move every panel of the current epoch by this much along x, y and the beam.
+    """The epochs to index again. By default, all that have the same fault."""
     shift_mm: tuple[float, float, float] | None = None
-    basis: str = (
-        ""  # That of the advice which offered this. It is rejected unless the current epoch has the same.
-    )
-    # Of an offer that reaches more than it lists in `epochs`: the first and last of each run of older steady epochs.
+    """In place of `geometry`: how far to move every panel of the current epoch, along x, y and the beam."""
+    basis: str = ""
+    """The `basis` of the advice that offered this. The command is rejected unless the current epoch has the same."""
     stretches: Annotated[tuple[tuple[_Number, _Number], ...], msgspec.Meta(max_length=MOST_STRETCHES)] = ()
-    energy_from: EnergySource | None = None  # Needed if `geometry` changes the photon energy.
+    """For an offer that reaches beyond its 1,000 `epochs`: the first and the last of each stretch of older epochs."""
+    energy_from: EnergySource | None = None
+    """Whether a frame's own photon energy counts, or the geometry's. It is required if `geometry` changes the energy.
+    """
 
 
 class Revision(msgspec.Struct, frozen=True):

@@ -29,20 +29,32 @@ class Plots(Snapshot, frozen=True):
 
 
 class Summary(Snapshot, frozen=True):
+    """Further figures of an epoch, from `GET /epochs/{n}/summary`."""
+
     epoch: int
-    beam_s: float  # The epoch's length. The next two are the parts of it that were lost.
+    """The epoch's number."""
+    beam_s: float
+    """The epoch's length."""
     no_beam_s: float
+    """The part of it that had no beam."""
     no_jet_s: float
-    multi_lattice_share: float | None  # Of the indexed frames.
-    cell: dict[str, Interval]  # The median of each of CELL_PARAMETERS, and the range of the middle 68%.
-    second_form_share: float  # Of the crystals.
-    best_epoch: int | None  # The highest yield that can be vouched for, of this sample up to this epoch.
-    # The rest is about all steady epochs of this epoch's data set, up to this one.
+    """The part of it that had beam but no jet."""
+    multi_lattice_share: float | None
+    """The share of the indexed frames that have several lattices."""
+    cell: dict[str, Interval]
+    """For each cell parameter, the crystals' median and the range of the middle 68%."""
+    second_form_share: float
+    """The share of the crystals that have a second cell."""
+    best_epoch: int | None
+    """The epoch with this sample's best setting, up to this epoch."""
     indexed_so_far: int
-    indexed_expected: int  # Once the hits that are still shed have been indexed too.
+    """The indexed frames of this epoch's data set, up to this epoch."""
+    indexed_expected: int
+    """How many there will be once the shed hits are indexed too."""
     target_indexed: int
-    # To reach the target at this epoch's latest rate of indexed frames. None while that may be zero.
+    """The number of indexed frames that was given as the target."""
     beam_time_needed_s: Interval | None
+    """The time to reach that target at this epoch's latest rate. It is null while that rate may be zero."""
 
 
 class LatestHit(Snapshot, frozen=True):

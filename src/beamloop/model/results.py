@@ -27,49 +27,78 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 
 class Interval(Snapshot, frozen=True):
+    """An estimate with its confidence limits."""
+
     value: float
+    """The best estimate."""
     low: float
+    """The lower limit."""
     high: float
+    """The upper limit."""
 
 
 class Coverage(Snapshot, frozen=True):
+    """How many of the captured frames a figure rests on. Neither count ever falls."""
+
     included: int
+    """The frames that are counted."""
     captured: int
-    fraction: float | None  # Set once `captured` is final.
+    """The frames that the detector has taken, by its own counter."""
+    fraction: float | None
+    """`included` over `captured`. It is null until `captured` is final."""
 
 
 class PixelCopies(Snapshot, frozen=True):
-    """An epoch's hits, by the copies that their pixels have reached. The four counts add up to its hits."""
+    """An epoch's hits, by the copies of their pixels. All enter verdicts, but only `two` count for completeness."""
 
     two: int = 0
-    one: int = 0  # One edge node has synced them, and their second copy waits for the network.
-    pending: int = 0  # Their senders may still hold them.
-    lost: int = 0  # It falls if a sender delivers them after all.
+    """Hits whose pixels are saved twice."""
+    one: int = 0
+    """Hits whose pixels are saved on one edge node, while the second copy waits for the network."""
+    pending: int = 0
+    """Hits whose pixels the sender may still hold."""
+    lost: int = 0
+    """Hits whose pixels were not saved. The count falls if a sender delivers them after all."""
 
 
 class NearMisses(Snapshot, frozen=True):
-    """An epoch's frames that count as blanks, but may be hits under other thresholds, another mask or energy."""
+    """An epoch's frames that count as blanks, but may be hits under another threshold, mask or photon energy."""
 
-    kept: int = 0  # Their peaks and pixels are saved on two nodes.
-    not_kept: int = 0  # They gave way to hits, or their pixels are still on their way.
-    # Of both: those that the default thresholds take for hits, without the user's mask.
+    kept: int = 0
+    """Near misses whose peaks and pixels are saved on two nodes."""
+    not_kept: int = 0
+    """Near misses that gave way to hits, or whose pixels are still on their way."""
     default_hits: int = 0
+    """How many of both kinds the default thresholds would take for hits, without your mask."""
 
 
 class EdgeResult(Snapshot, frozen=True):
+    """What is known at the beamline, without indexing."""
+
     coverage: Coverage
+    """The frames that are counted, out of those captured."""
     missing: int
+    """Frames that nobody has saved or still holds. One that turns up later is still counted."""
     age_s: float
+    """An upper bound on the time since the capture of the newest 50 ms of frames of which most are included. 86400
+    means that it is unknown."""
     stale: bool
+    """Whether `age_s` is over 1 s."""
     hits: int
+    """The included hits, without frames of ice, salt or streaks. A frame that was taken for ice or salt becomes a hit
+    if it is indexed, and then enters the yield but not the hit rate."""
     hit_rate: Interval | None
-    # Included numbers under which different frames arrived. They are no hits, even if they were counted as such before.
+    """Hits for each frame with beam. It is null until there is an estimate."""
     disputed: int = 0
+    """Frame numbers under which two different frames arrived. They count as neither hits nor blanks, so each can lower
+    `hits`, `hits_refined` and `indexed` by one."""
     pixels: PixelCopies = PixelCopies()
-    near_misses: NearMisses | msgspec.UnsetType = msgspec.UNSET  # Results before release 0.7 lack it.
-    # The batches of the whole experiment whose two copies lie in one rack now, and that the archive lacks. Only the
-    # current epoch's result has it, and only if the edge nodes stand in several racks or machines.
+    """The hits, by how many copies their pixels have."""
+    near_misses: NearMisses | msgspec.UnsetType = msgspec.UNSET
+    """Blanks that may be hits under other settings. Results from before release 0.7 lack this field."""
     batches_in_one_rack: int | msgspec.UnsetType = msgspec.UNSET
+    """How many batches of the whole experiment have both copies in one rack, and none in the archive. Only the current
+    result has it, and only if the edge nodes stand in several racks or machines. It is up to 4 s old."""
 
     def __post_init__(self) -> None:
         if (
@@ -79,130 +108,209 @@ class EdgeResult(Snapshot, frozen=True):
 
 
 class RemoteResult(Snapshot, frozen=True):
+    """What the compute centre's indexer has found."""
+
     coverage: Coverage
+    """The frames that these estimates rest on: the answered hits, and their share of the blanks."""
     hits_refined: int
+    """Hits that the indexer has answered. This count and the next two add up to `edge.hits`."""
     hits_pending: int
+    """Hits that are on their way through the indexer."""
     hits_shed: int
+    """Hits that are left to be indexed later."""
     indexed: int
+    """Frames in which a lattice was found."""
     index_rate: Interval | None
+    """The share of the hits that are indexed."""
     yield_: Interval | None = msgspec.field(name="yield")
+    """Indexed frames for each frame with beam."""
     resolution_a: Interval | None
-    # Since the capture of the oldest hit that is newer than every answered one. The edge's age if there is none.
+    """The median resolution limit of the indexed crystals, in angstrom."""
     age_s: float = 0.0
+    """The time since the capture of the oldest hit that is newer than every answered hit. If there is none, it is the
+    edge's age."""
     stale: bool = False
+    """Whether `age_s` is over 5 s."""
 
 
 class HutchResult(Snapshot, frozen=True):
-    """From the sample that is indexed at the hutch. Its hits count towards no coverage, and still go to the centre."""
+    """What the ledger has found by indexing a sample of the hits itself. These hits still go to the compute centre."""
 
     hits_sampled: int
+    """The size of the sample."""
     indexed: int
+    """Hits of the sample in which a lattice was found."""
     index_rate: Interval | None
+    """The share of the hits that are indexed."""
     yield_: Interval | None = msgspec.field(name="yield")
+    """Indexed frames for each frame with beam."""
     resolution_a: Interval | None
-    stale: bool = False  # The last seconds had hits, and none of them is in the sample.
+    """The median resolution limit of the indexed crystals, in angstrom."""
+    stale: bool = False
+    """Whether the last 5 s of an open epoch had hits, and none of them is in the sample."""
 
 
 class Statement(Snapshot, frozen=True):
-    """How one metric has stood since the move against what the jet would have given. It need not last."""
+    """How one rate has compared, since the move, with what the jet would have given without it."""
 
     call: SoFarCall = "undecided"
-    held_s: float = 0.0  # For how long after the move that has been so, or was until it went back.
+    """What the rate has done.
+
+    - `higher`, `lower`: The verdict would call that direction, if the move could not have disturbed the jet.
+    - `gone_back`: It had a direction, but the newest frames are over half way back, whatever the cause. This is final.
+    - `undecided`: There is no direction, or the later half of the epoch no longer leans that way.
+    """
+    held_s: float = 0.0
+    """For how long the direction has held, up to 60 s, or how long it held before it went back."""
 
 
 class SoFar(Snapshot, frozen=True):
-    """The quick statements on a move. They are no verdict: an upset of the jet makes them true as well."""
+    """The quick statements on a move. They are no verdict, because a passing disturbance of the jet makes them true
+    too."""
 
     hit_rate: Statement = Statement()
+    """The statement on the hit rate."""
     index_rate: Statement = Statement()
+    """The statement on the indexing rate."""
     yield_: Statement = msgspec.field(name="yield", default=Statement())
+    """The statement on the yield."""
 
 
 class IndexedRate(Snapshot, frozen=True):
     """Indexed frames a second: the hits that were counted, times the share of their sample that was indexed."""
 
-    now: float  # Over the newest `over_s`.
-    mean: float  # Over the whole stay.
+    now: float
+    """The rate over the last `over_s` seconds."""
+    mean: float
+    """The rate over the whole epoch."""
     over_s: float
+    """The seconds that `now` covers."""
 
 
 class Verdict(Snapshot, frozen=True):
+    """Whether this epoch's setting is better than that of another epoch."""
+
     against: int | None = None
+    """The epoch that it is compared with."""
     hit_rate: Call = "undecided"
+    """The verdict on the hit rate."""
     index_rate: Call = "undecided"
+    """The verdict on the indexing rate."""
     yield_: Call = msgspec.field(name="yield", default="undecided")
+    """The verdict on the yield, which says whether the move helped."""
     resolution: Call = "undecided"
+    """The verdict on the resolution. A lower limit is better."""
     headline: str = ""
-    # For each metric, by its name in JSON: this epoch's value over the other's.
+    """The verdict in a few words, such as "Sharper, but fewer"."""
     change: dict[str, Interval] = {}
-    detail: str = ""  # What is known so far, or why waiting cannot help and what would.
-    frames: int = 0  # The frames of this epoch that the verdict rests on.
-    confidence: float = 0.95  # The least share of moves without effect that never get a direction.
-    indexer: Site = "centre"  # Both epochs' figures are this one's.
-    indexing_versions: tuple[int, int] = (0, 0)  # That it rests on: of this epoch, and of the other.
-    # How long the later of the two settings has been watched, or how long a called change held before it went back.
+    """For each metric, this epoch's level over the other's. A metric appears once its limits mean something."""
+    detail: str = ""
+    """What is known so far, whether waiting will help, and what else would."""
+    frames: int = 0
+    """How many of this epoch's frames the verdict rests on."""
+    confidence: float = 0.95
+    """The least share of moves without effect that are never called better or worse."""
+    indexer: Site = "centre"
+    """Whose indexing the verdict rests on, for both epochs."""
+    indexing_versions: tuple[int, int] = (0, 0)
+    """The indexing versions of this epoch and of the other."""
     held_s: float = 0.0
-    wait_s: float = 0.0  # No call comes sooner after the move, since it may have upset the jet.
-    so_far: SoFar = SoFar()  # Only in an epoch's own verdict, on all its frames.
-    # While the yield is undecided, once the wait is over: the chances that it is higher and that it is lower than at
-    # the other setting. The rest is the chance that the move did nothing.
+    """How long the later setting has been watched, or how long a called change held before it went back."""
+    wait_s: float = 0.0
+    """No verdict comes sooner than this after the move, because the move may have disturbed the jet."""
+    so_far: SoFar = SoFar()
+    """The quick statements. Only an epoch's own verdict on all its frames has them."""
     chance_better: float | None = None
+    """While the yield is undecided after the wait: the chance that it has risen. This assumes that a third of all moves
+    do nothing, and that most others change the yield by 20% to twofold."""
     chance_worse: float | None = None
-    # What would settle an undecided yield: waiting, `beamloop try`, or what `detail` names.
+    """Likewise, the chance that it has fallen. What the two leave is the chance that the move did nothing."""
     settled_by: Literal["waiting", "trial", "see_detail"] | None = None
+    """What would settle an undecided yield: waiting, a trial with `beamloop try`, or what `detail` names."""
 
 
 class Contrast(Snapshot, frozen=True):
-    """One tag against another, within one epoch."""
+    """One tag compared with the first tag, within one epoch."""
 
     against: str
+    """The name of the first tag."""
     hit_rate: Call = "undecided"
+    """The verdict on the hit rate."""
     index_rate: Call = "undecided"
+    """The verdict on the indexing rate."""
     yield_: Call = msgspec.field(name="yield", default="undecided")
+    """The verdict on the yield."""
     resolution: Call = "undecided"
-    # For each metric, by its name in JSON: this tag's value over the other's.
+    """The verdict on the resolution."""
     ratio: dict[str, Interval] = {}
+    """For each metric, this tag's value over the first tag's."""
 
 
 class TagResult(Snapshot, frozen=True):
     """The frames of an epoch that have one tag. Over all tags, each count adds up to the epoch's."""
 
     name: str
-    captured: int | None = None  # None if only a frame's own record can tell its tag.
+    """The tag's name."""
+    captured: int | None = None
+    """The frames that had this tag. It is null unless tags go by frame number, because the tag of a missing frame is
+    then unknown."""
     included: int = 0
-    # Once the epoch is closed. Without `captured`, every frame that is not included counts against every tag.
+    """The frames that are counted."""
     least_coverage: float | None = None
+    """For a closed epoch, `included` over `captured`. Where `captured` is null, every missing frame counts against
+    every tag."""
     hits: int = 0
+    """The included hits."""
     hits_refined: int = 0
+    """Hits that the compute centre has answered."""
     indexed: int = 0
+    """Frames in which it found a lattice."""
     hit_rate: Interval | None = None
-    index_rate: Interval | None = None  # These three are by the result's `indexer`.
+    """Hits for each frame with beam."""
+    index_rate: Interval | None = None
+    """The share of the hits that are indexed, by the result's `indexer`."""
     yield_: Interval | None = msgspec.field(name="yield", default=None)
+    """Indexed frames for each frame with beam, by that indexer."""
     resolution_a: Interval | None = None
-    verdict: Verdict = Verdict()  # On the move, for this tag's frames.
-    contrast: Contrast | None = None  # Against the first tag.
+    """The median resolution limit in angstrom, by that indexer."""
+    verdict: Verdict = Verdict()
+    """What the move did to this tag's frames. It has no `detail`."""
+    contrast: Contrast | None = None
+    """The comparison with the first tag. It is null for that tag, for `untagged`, and in a transition."""
 
 
 class JetStep(Snapshot, frozen=True):
     """The jet changed by itself, while nothing was moved."""
 
     metric: Literal["hit_rate", "yield"]
-    frame: int  # About where it happened.
-    factor: Interval  # The value after the step over the value before it.
-    unix_s: float | None = None  # The clock time of `frame`.
+    """The rate that jumped."""
+    frame: int
+    """The frame at about which it jumped."""
+    factor: Interval
+    """The rate after the step over the rate before it."""
+    unix_s: float | None = None
+    """The clock time of that frame."""
 
 
 class UnitCell(Snapshot, frozen=True):
-    """Edges in angstrom, angles in degrees."""
+    """A unit cell, with edges in angstrom and angles in degrees."""
 
     a: float
+    """The edge a."""
     b: float
+    """The edge b."""
     c: float
+    """The edge c."""
     alpha: float
+    """The angle between b and c."""
     beta: float
+    """The angle between a and c."""
     gamma: float
+    """The angle between a and b."""
     lattice_type: str
+    """The lattice system, as in a CrystFEL cell file."""
     centering: str
+    """The letter of the centring, such as P or C."""
 
     def __str__(self) -> str:
         edges, angles = (
@@ -213,99 +321,163 @@ class UnitCell(Snapshot, frozen=True):
 
 
 class Measured(Snapshot, frozen=True):
+    """A measurement with its error."""
+
     value: float
-    error: float  # One standard error.
+    """The measured value."""
+    error: float
+    """One standard error."""
 
 
 class GeometryAdvice(Snapshot, frozen=True):
-    """How far the truth lies from the epoch's geometry. x and y are those of the lab, as in a geometry file."""
+    """How far the true geometry lies from the epoch's. x and y are those of the lab, as in a geometry file."""
 
-    centre_x_px: Measured  # Where the beam meets the detector, less where the geometry has it.
+    centre_x_px: Measured
+    """The true x of the beam centre, less that in the geometry."""
     centre_y_px: Measured
-    distance_mm: Measured  # The true distance less the given one.
-    centre_is_off: bool  # Surely, and by enough to matter.
+    """The same for y."""
+    distance_mm: Measured
+    """The true distance, less the given one."""
+    centre_is_off: bool
+    """Whether the centre is surely wrong, and by enough to matter."""
     distance_is_off: bool
-    cell_scale: float  # The crystals' edges over those of the cell, after the correction.
-    distance_or_cell: bool  # One of the two is off, and these peaks cannot tell which.
+    """The same for the distance."""
+    cell_scale: float
+    """The crystals' edges over those of the given cell, after the correction."""
+    distance_or_cell: bool
+    """Whether one of the two is wrong, and these peaks cannot tell which."""
 
 
 class Form(Snapshot, frozen=True):
     """A crystal form that was found in the peaks."""
 
     cell: UnitCell
-    hits: int  # Those of the sample that it indexes, and no form before it does.
-    file: str  # The text of its cell file.
+    """Its unit cell."""
+    hits: int
+    """The hits of the sample that it indexes, and that no form before it does."""
+    file: str
+    """The text of its cell file."""
 
 
 class Advice(Snapshot, frozen=True):
     """What a sample of hits says about the geometry and the cell, and the correction that is offered."""
 
-    epoch: int  # Whose hits it rests on. A new epoch shows an earlier one's while that still applies.
-    basis: str  # Names the geometry, distance, sample and cell that it holds for.
-    hits: int  # In the sample.
-    of_hits: int  # The epoch's hits when the sample was taken.
-    indexed: int = 0  # Of the sample, with the epoch's geometry and cell.
-    indexed_after: int = 0  # With the offer.
-    geometry: GeometryAdvice | None = None  # None if no position of the detector makes the hits index.
-    cell: Form | None = None  # If the epoch has no cell, or one that does not fit.
+    epoch: int
+    """The epoch whose hits it rests on. A new epoch shows an earlier one's advice while that still applies."""
+    basis: str
+    """A name for the geometry, distance, sample and cell for which it holds."""
+    hits: int
+    """The size of the sample."""
+    of_hits: int
+    """How many hits the epoch had when the sample was taken."""
+    indexed: int = 0
+    """Hits of the sample that are indexed with the epoch's geometry and cell."""
+    indexed_after: int = 0
+    """Hits of the sample that are indexed with the offered correction."""
+    geometry: GeometryAdvice | None = None
+    """The errors of the geometry. It is null if no position of the detector makes the hits index."""
+    cell: Form | None = None
+    """The cell that was found, if the epoch has none or one that does not fit."""
     other_forms: tuple[Form, ...] = ()
-    offer: Reindex | None = None  # Send it as a command's `reindex`.
-    summary: str = ""  # The measurement in words.
-    warnings: tuple[str, ...] = ()  # What is wrong. They are also among the result's warnings.
-    # The clock time of the newest hit that it was measured or checked on. Release 0.6 and earlier did not say.
+    """Further crystal forms in the sample."""
+    offer: Reindex | None = None
+    """The correction, if one is needed. Send it as a command's `reindex`. Its `epochs` are those that are known to have
+    the fault, or only the next epoch if the fault appeared during this one."""
+    summary: str = ""
+    """The measurement in words."""
+    warnings: tuple[str, ...] = ()
+    """What is wrong. These are among the result's warnings too."""
     newest_unix_s: float | msgspec.UnsetType = msgspec.UNSET
+    """The clock time of the newest hit on which it was measured or checked. Advice from before release 0.7 lacks it."""
 
 
 class IndexingState(Snapshot, frozen=True):
-    """The indexing version that a result rests on. The result's `cell` and `geometry` are this version's."""
+    """The indexing that a result rests on. The result's `cell` and `geometry` are those of this version."""
 
     version: int = 0
-    indexer: str = ""  # The centre's. Empty if a release before 0.3 opened the epoch.
+    """0 at first, and one more each time that the epoch is indexed again."""
+    indexer: str = ""
+    """The compute centre's indexer. It is empty if a release before 0.3 opened the epoch."""
     options: tuple[str, ...] = ()
-    next_version: int | None = (
-        None  # While the epoch is being indexed again. It is shown once it has every hit.
-    )
+    """That indexer's options."""
+    next_version: int | None = None
+    """The new version, while the epoch is being indexed again. It takes over once it has answered every hit."""
     next_hits_refined: int = 0
-    has_cell: bool = (
-        True  # Without one nothing is indexed, and all hits count as shed, also in a final result.
-    )
+    """The hits that the new version has answered so far."""
+    has_cell: bool = True
+    """Whether a cell is known. Without one, nothing is indexed and all hits count as shed, even in a final result."""
 
 
 class Result(Snapshot, frozen=True):
-    version: int  # One counter for all epochs.
+    """All that is known of one epoch, from `client.current()` or `GET /epochs/{n}`."""
+
+    version: int
+    """One counter for the results of all epochs. It only rises, and may jump."""
     epoch: int
+    """The epoch's number."""
     kind: Literal["steady", "transition"]
+    """Whether the setting was steady or changing."""
     state: Literal["open", "closed", "final"]
+    """How complete the result is.
+
+    - `open`: The epoch is still growing.
+    - `closed`: The epoch has ended, but some frames, pixels or indexing outcomes are still awaited.
+    - `final`: Every frame is included or missing, no pixels await a copy, and every hit has an outcome, unless there is
+      no cell yet. Late frames, or indexing the epoch again, make it `closed` again.
+    """
     setting: dict[str, float | str]
+    """The value of each knob."""
     run: int
+    """The number of the detector series to which its frames belong."""
     first_frame: int
+    """The number of its first frame."""
     end_frame: int | None
+    """The number after its last frame, or null while it is open."""
     edge: EdgeResult
+    """The counts of frames and hits, and the hit rate."""
     remote: RemoteResult
+    """The compute centre's counts and figures."""
     verdict: Verdict
-    warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
-    experiment: str = ""  # The identity of the beam time. Versions and epochs count anew in each.
-    jet_steps: tuple[JetStep, ...] = ()  # The newest of this epoch, in the order in which they happened.
-    best_epoch: int | None = (
-        None  # Of this sample's settings. Only its newest steady epoch keeps this up to date.
-    )
-    began_unix_s: float | None = None  # The clock time of its first frame. None if it was stored without one.
-    frame_times: FrameTimes = ()  # For `clock_time.unix_time_of`.
-    cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
-    readback: dict[str, float | str] = {}  # In an open transition: where the knobs are, if they answer.
-    targets: dict[str, float | str] = {}  # In an open transition: where a command is taking them.
-    cell: UnitCell | None = None  # The one that its hits are indexed with.
-    geometry: str = ""  # The name of the geometry's content. Empty if a release before 0.3 opened the epoch.
-    leap: bool = False  # The detector's counter leapt, so most of its captured frames never existed.
+    """Whether the move that led to this epoch helped."""
+    warnings: tuple[str, ...] = ()
+    """Each is a condition, a colon and a sentence, such as "ice: ..."."""
+    experiment: str = ""
+    """The identity of the beam time. Versions, epochs and runs count anew in each."""
+    jet_steps: tuple[JetStep, ...] = ()
+    """The newest jumps that the jet has made by itself in this epoch, in the order in which they happened."""
+    best_epoch: int | None = None
+    """The epoch with this sample's best setting. Only the sample's newest steady epoch keeps it up to date."""
+    began_unix_s: float | None = None
+    """The clock time of the first frame, true to about 2 s. An epoch with the cause `late` has none."""
+    frame_times: FrameTimes = ()
+    """Pairs of a frame number and its clock time, one after each pause of the detector."""
+    cause: str = ""
+    """The id of the command that opened the epoch, or one of `start`, `hand`, `restart`, `late` and `leap`."""
+    readback: dict[str, float | str] = {}
+    """In an open transition: where the knobs are, if they answer."""
+    targets: dict[str, float | str] = {}
+    """In an open transition: where a command is taking the knobs."""
+    cell: UnitCell | None = None
+    """The cell with which its hits are indexed."""
+    geometry: str = ""
+    """A digest of the epoch's geometry. It is empty if a release before 0.3 opened the epoch."""
+    leap: bool = False
+    """Whether the detector's counter leapt. If so, most of the captured frames may never have existed."""
     hutch: HutchResult | None = None
-    indexer: Site = (
-        "centre"  # Whose figures to show: the verdict's, or the hutch's while the centre's are stale.
-    )
+    """The figures from the hutch's sample. It is null for a transition, and for an epoch that was not sampled."""
+    indexer: Site = "centre"
+    """Whose figures to show: those that the verdict rests on, or the hutch's while the centre's are stale. In Python,
+    `result.figures` gives them."""
     indexing: IndexingState = IndexingState()
+    """The indexing version, and the progress of any new one."""
     advice: Advice | None = None
+    """What the hits say about the geometry and the cell. It is null until a sample has been analysed."""
     tags: tuple[TagResult, ...] = ()
-    rate_hz: float | None = None  # The measured frame rate. None if it is the cluster file's `rate_hz`.
-    indexed_per_s: IndexedRate | None = None  # Of an open, steady epoch, by its `indexer`.
+    """The counts, rates and verdict of each tag. In Python, `result.tag(name)` gives one."""
+    rate_hz: float | None = None
+    """The measured frame rate, or null if it is the cluster file's."""
+    indexed_per_s: IndexedRate | None = None
+    """For an open, steady epoch: indexed frames a second, by its `indexer`."""
 
     @property
     def figures(self) -> HutchResult | RemoteResult:
@@ -329,46 +501,80 @@ class Result(Snapshot, frozen=True):
 
 
 class Window(Snapshot, frozen=True):
-    """One finished second of an epoch. Its denominator is fixed, so its fractions never fall."""
+    """One finished second of an epoch, from `GET /epochs/{n}/windows`. Its fractions never fall."""
 
-    second: int  # Counted from the start of the epoch.
+    second: int
+    """Its number, counted from the start of the epoch at the cluster file's `rate_hz`. The last may be shorter."""
     first_frame: int
+    """The number of its first frame."""
     end_frame: int
+    """The number after its last frame."""
     edge: Coverage
+    """The frames that are counted."""
     remote: Coverage
+    """The frames that the compute centre's estimates rest on."""
     hits: int
+    """The included hits."""
     hits_refined: int
+    """Hits that the compute centre has answered."""
     indexed: int
-    lost_frames: int = 0  # Without beam or jet.
-    indexing_version: int = 0  # That of `hits_refined` and `indexed`.
-    disputed: int = 0  # As in `EdgeResult`.
-    no_jet: int = 0  # Those of `lost_frames` that had beam.
+    """Frames in which it found a lattice."""
+    lost_frames: int = 0
+    """Frames without beam or without jet."""
+    indexing_version: int = 0
+    """The version of `hits_refined` and `indexed`."""
+    disputed: int = 0
+    """Frame numbers under which two different frames arrived."""
+    no_jet: int = 0
+    """How many of `lost_frames` had beam."""
 
 
 class FrameStory(Snapshot, frozen=True):
-    """Where one frame is, and what became of it."""
+    """Where one frame is, and what became of it, from `GET /frames/{run}/{frame}`."""
 
     run: int
+    """The frame's run."""
     frame: int
-    # "unknown": no epoch holds it yet. "awaited": it may still be resent. "missing": its resend window has passed.
-    # "lost": it was counted, and no edge node holds its record any more.
+    """The frame's number."""
     state: Literal["unknown", "awaited", "missing", "included", "lost"]
+    """Whether it is counted.
+
+    - `unknown`: No epoch holds it yet.
+    - `awaited`: It is not saved, but may still be sent again.
+    - `missing`: It is not saved, and its resend window has passed.
+    - `included`: It is saved and counted.
+    - `lost`: It was counted, but no edge node holds its record any more.
+    """
     epoch: int | None = None
-    batch: str | None = None  # The stored batch that holds the record that counts, as stream:sequence in hex.
-    nodes: tuple[str, ...] = ()  # The edge nodes that have reported that batch.
+    """The epoch to which it belongs."""
+    batch: str | None = None
+    """The stored batch that holds its record, as `stream:sequence` in hexadecimal."""
+    nodes: tuple[str, ...] = ()
+    """The edge nodes that have reported that batch."""
     hit: bool | None = None
+    """Whether it is a hit."""
     n_peaks: int | None = None
-    marks: tuple[str, ...] = ()  # What screening found, such as "no_beam".
-    outcome: Literal["pending", "shed", "indexed", "failed"] | None = None  # None for a blank.
-    reason: str | None = None  # Why it failed.
+    """How many peaks are stored for it."""
+    marks: tuple[str, ...] = ()
+    """What screening found, such as `no_beam`."""
+    outcome: Literal["pending", "shed", "indexed", "failed"] | None = None
+    """What indexing has made of it, or null for a blank."""
+    reason: str | None = None
+    """Why indexing failed: it found no lattice, found a lattice of another cell, or hung or crashed on three tries."""
     n_crystals: int | None = None
+    """How many crystals were found in it."""
     resolution_a: float | None = None
+    """Its resolution limit, in angstrom."""
 
 
 class FrameList(Snapshot, frozen=True):
-    """One page of a list of frames, as ranges [first, end)."""
+    """One page of a list of frames, from `GET /epochs/{n}/frames/{which}`."""
 
     epoch: int
+    """The epoch to which the frames belong."""
     run: int
+    """Their run."""
     ranges: list[tuple[int, int]]
-    next_frame: int | None  # Ask again from this frame for more. None at the end.
+    """The first frame of each range, and the number after its last."""
+    next_frame: int | None
+    """Give this as `from_frame` to get the next page. It is null on the last page."""

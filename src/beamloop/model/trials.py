@@ -39,84 +39,137 @@ MISSED = "A move did not lead to the setting asked for."
 
 
 class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Exactly one of `set`, `step` and `tune` is given. The old setting is that of `epoch`."""
+    """The body of `POST /trials`, which starts a trial or a tune. Give exactly one of `set`, `step` and `tune`."""
 
     id: Annotated[str, msgspec.Meta(pattern=ID_PATTERN)]
+    """A unique name of up to 64 letters, digits, `_` and `-`. A tune's begins with `tune-`. The same id gives the same
+    trial again."""
     epoch: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+    """The current epoch, whose setting is the old one."""
     set: dict[str, float | str] = {}
+    """The new setting to try."""
     step: dict[str, float] = {}
-    # Both limits include the last move, to the setting that is kept.
+    """The new setting, as steps from the old one."""
     max_seconds: Annotated[float, msgspec.Meta(ge=5, le=3600)] = DEFAULT_SECONDS
+    """The time limit, including the last move to the setting that is kept."""
     max_moves: Annotated[int, msgspec.Meta(ge=4, le=500)] = DEFAULT_MOVES
+    """The most moves that a trial may make, including that last one."""
     by: Annotated[str, msgspec.Meta(max_length=100)] = ""
+    """The sender's name."""
     experiment: str = ""
-    decisions: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | None = None  # As in a command.
-    quick: bool = False  # End as soon as one setting has surely given more, and keep it. That is no verdict.
-    tune: dict[str, tuple[float, float]] = {}  # For one or two knobs: the lowest and highest value to try.
-    hold: bool = False  # With `tune`: follow the best setting until somebody ends it, with no limit of time.
-    # A tune has this limit in place of `max_moves`. It holds for any 60 s.
+    """As in a command."""
+    decisions: Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)] | None = None
+    """As in a command."""
+    quick: bool = False
+    """Ends the trial as soon as one setting has surely given more, and keeps that one. That is no verdict."""
+    tune: dict[str, tuple[float, float]] = {}
+    """For one or two knobs: the lowest and the highest value to try."""
+    hold: bool = False
+    """With `tune`: follows the best setting until somebody ends it, with no time limit."""
     moves_a_minute: Annotated[int, msgspec.Meta(ge=4, le=MAX_MOVES_A_MINUTE)] = DEFAULT_MOVES_A_MINUTE
+    """The most moves that a tune may make in any 60 s. It takes the place of `max_moves`."""
 
 
 class TuneCurve(Snapshot, frozen=True):
-    """The fitted yield along one knob. All limits hold 90% of the fit's belief, and are no verdict."""
+    """The fitted yield along one knob. All limits are 90% limits of the fit, and are no verdict."""
 
     best: Interval
-    width: float  # How far from its best value the knob gives about 60% of the most.
-    # Evenly spaced over the knob's range, from end to end: the lower limit, median and upper limit of the yield.
+    """The knob's best value."""
+    width: float
+    """How far from its best value the knob gives about 60% of the best yield."""
     points: tuple[tuple[float, float, float], ...]
+    """The lower limit, the median and the upper limit of the yield, at even steps from one end of the range to the
+    other."""
 
 
 class TuneMove(Snapshot, frozen=True):
-    seconds: float  # Since the tune began.
+    """One move of a tune."""
+
+    seconds: float
+    """The time since the tune began."""
     to: dict[str, float]
-    measured: float | None = None  # The yield there, once it is known.
+    """Where the knobs went."""
+    measured: float | None = None
+    """The yield there, once it is known."""
 
 
 class Tuning(Snapshot, frozen=True):
-    """What a tune knows. Without a cell, the hit rate stands for the yield."""
+    """What a tune has found. Without a cell, the hit rate stands in for the yield."""
 
-    phase: TunePhase = "searching"  # "waiting": a hold has lost the jet, and has gone back to `best`.
-    resting: str = ""  # Why it makes no move for now, as a sentence.
-    best: dict[str, float] = {}  # Empty until it has found a peak.
+    phase: TunePhase = "searching"
+    """What it is doing. `waiting` means that a hold has lost the jet, and has gone back to `best`."""
+    resting: str = ""
+    """Why it makes no move for now, as a sentence."""
+    best: dict[str, float] = {}
+    """The best value of each knob. It is empty until the tune has found a peak."""
     curves: dict[str, TuneCurve] = {}
-    moves: tuple[TuneMove, ...] = ()  # The newest, at most `MAX_MOVES_A_MINUTE`.
-    uses_ring: bool = False  # The solvent ring has shown a peak too.
-    lit: tuple[dict[str, float], ...] = ()  # Where it last had beam.
-    dark: dict[
-        str, float
-    ] = {}  # A place that was dark once. It goes there again, since the beam may have blinked.
-    in_vacuum: bool = (
-        False  # That place was dark again. So dark frames may mean a missed jet, and it goes on.
-    )
+    """The fitted yield along each knob."""
+    moves: tuple[TuneMove, ...] = ()
+    """The newest 60 moves at most."""
+    uses_ring: bool = False
+    """Whether the solvent ring has shown a peak too."""
+    lit: tuple[dict[str, float], ...] = ()
+    """Internal: where it last had beam."""
+    dark: dict[str, float] = {}
+    """Internal: a place that was dark once. It goes there again, since the beam may have blinked."""
+    in_vacuum: bool = False
+    """Internal: that place was dark again. So dark frames may mean a missed jet, and it goes on."""
 
 
 class Trial(Snapshot, frozen=True):
-    """How far a trial has come, or how it ended."""
+    """How far a trial or a tune has come, or how it ended, from `GET /trials/{id}`."""
 
     request: TrialRequest
-    old: dict[str, float | str]  # These two hold only the knobs that take turns.
+    """What was asked for."""
+    old: dict[str, float | str]
+    """The old value of each knob that takes turns."""
     new: dict[str, float | str]
+    """The new value of each. For a tune it is empty, unless the tune ends at the best setting."""
     state: Literal["running", "ended"] = "running"
+    """Whether it is still running."""
     seconds: float = 0.0
+    """The time that it has used."""
     moves: int = 0
-    stays: int = 0  # Those that the verdict rests on.
-    verdict: Verdict = Verdict()  # The new setting against the old, on yield and resolution.
+    """The moves that it has made."""
+    stays: int = 0
+    """How many turns at either setting the verdict rests on."""
+    verdict: Verdict = Verdict()
+    """The new setting against the old, on yield and resolution. The other rates are not judged."""
     ending: Ending | None = None
-    reason: str = ""  # The ending, as a sentence.
-    # Once it has ended: where it left the knobs. "unknown" only if the cluster could not tell.
+    """Why it ended.
+
+    - `sure`: The verdict is sure.
+    - `gave_more`: In a quick trial, one setting has surely given more.
+    - `limit`: It reached its limit of time or moves.
+    - `cancelled`: Its client cancelled it.
+    - `client_lost`: Its client was silent for 3 s.
+    - `interrupted`: Something else, such as another command or a turn by hand, came in between.
+    - `failed`: It could not go on.
+    - `found`, `no_peak`: A tune found the best setting, or found none.
+    """
+    reason: str = ""
+    """The ending, as a sentence."""
     kept: Kept | None = None
+    """Once it has ended: where it left the knobs. It is `unknown` only if the cluster could not tell."""
     setting: dict[str, float | str] = {}
+    """The setting at which it ended."""
     epoch: int | None = None
-    report: tuple[str, ...] = ()  # All of the above in words, the headline first.
-    busy_unix_s: float = 0.0  # The clock time at which it last took a turn, or had a move under way.
-    # The setting that has surely given the higher yield during this trial. It may only have swung: this is no verdict.
+    """The epoch of that setting."""
+    report: tuple[str, ...] = ()
+    """All of the above in words, with the headline first."""
+    busy_unix_s: float = 0.0
+    """The clock time at which it last took a turn, or had a move under way."""
     gave_more: Side | None = None
-    measured_ratio: float | None = None  # The yield of the new setting's stays over that of the old one's.
-    tuning: Tuning | None = None  # Of a tune. Its `new` is empty, unless it ends at the best setting.
-    sent: int = 0  # The number in the id of its newest move, which is stored before that move is sent.
-    # A steady epoch up to which nobody had interfered, and its moves by then. None: the epoch of the request.
+    """The setting that has surely given the higher yield during this trial. The jet may only have swung, so this is no
+    verdict."""
+    measured_ratio: float | None = None
+    """The yield at the new setting over the yield at the old one."""
+    tuning: Tuning | None = None
+    """What a tune has found."""
+    sent: int = 0
+    """Internal: the number in the id of its newest move, which is stored before that move is sent."""
     checked: tuple[int, int] | None = None
+    """Internal: a steady epoch up to which nobody had interfered, and its moves by then. None: the request's epoch."""
 
 
 class ScreenedCounts(Snapshot, frozen=True):
