@@ -1,6 +1,6 @@
 # Bugs from N601 on
 
-All were found by models. An id without a link has no record yet. [Known issues](../../docs/reference/known-issues.md) describes the open ones.
+All were found by models. An id without a link has no record yet. [Known issues](../../docs/reference/known-issues.md) describes the open ones, and [expected-failures.md](expected-failures.md) names their tests.
 
 | Rank | Means |
 |---|---|
