@@ -105,3 +105,31 @@ until it decides anybody else's command. That outlasts a lost or rolled-back sto
 
 A client's signs of life pass through the store. In virtual time a store that was mute for 2.2 s could end a trial as `client_lost`, since reconnecting took up to a second more. On real processes 2.8 s did not, and 4 s did.
 The 3 s now count from the last read that failed. By itself, that let a trial whose client had gone meanwhile take one more turn. So it also makes no move until it has heard its client.
+
+## The figures of release 0.7.0
+
+`python -m benchmarks.verdicts.trials` runs trials in virtual time, at 10 kHz with 2% to 60% hits, `upset_s = 0` and moves of 0.6 s.
+A twofold change on a jet of 38% over 18 s takes a median of about 20 s, and one of 20% on 16% over 29 s about 45 s.
+
+With `--quick --seed 480113`, 1,000 trials a row, on a jet that wanders by 10% over 0.5 s. Times are medians until the statement, and a last move may follow.
+
+| Motion takes | Change of 10% | 20% | 30% | None: a setting is named |
+|---|---|---|---|---|
+| 0.1 s | 27 s | 11 s | 9 s | 3.0% |
+| 0.5 s | 52 s | 19 s | 15 s | 3.1% |
+
+On the other jets that were run, with trains, upsets, lost frames, salt or an extruder at 200 Hz, at most 3.6% of trials named a wrong setting.
+
+With no `upset_s`, equal settings, `--seed 415207` and 1,000 trials a row:
+
+| The upset after each move to the new setting | Misled |
+|---|---|
+| Halved, and back with a time constant of 30 s, on a jet of 16% over 29 s | 2.3% |
+| Down to a third for 5 to 30 s | 0.1% |
+| Sinks to half in 15 s, and returns | 0 |
+| Down 10%, and back with a time constant of 30 s, in quick trials | 0 |
+
+Of one-way dips of 10, 30 or 50% with time constants of 1, 6, 15 or 30 s, none misled over 0.2% of 1,000 trials.
+
+With the waits and long stays of a knob that may upset the jet (150 trials each, seed 3), a twofold change on a calm jet takes a median of 151 s, and one of 50% takes 202 s.
+Within the default limit, 69% of changes of 20% are called, and under 10% of twofold ones on a jet of 38% over 18 s.

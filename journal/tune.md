@@ -150,3 +150,15 @@ The first try asked for a tenth, and cured none of the three, since their fits e
 The two that remain were not traced. With a jump every 15 s and no stop, the rule acted in none of 72 runs. Its cost for a jet that comes back both weaker and elsewhere, a second search, was not measured.
 Its test first asked for 80% at the last instant. One seed had found the peak, but was then reading a flank at 69%. So it asks for half over the whole run, where the three had 10 to 15%.
 Both were traced later, and the test asks for its 80% again: see [N661](bugs/N661-hold-stayed-on-the-floor.md).
+
+## The figures of release 0.7.0
+
+Shares of the indexed frames that a knob always at the optimum would give, in a model: 10 kHz, a jet 4 µm wide whose yield drifts by 38%, and moves that lose 0.35 s. The optimum's drift is assumed, not measured.
+`python -m benchmarks.verdicts.tune table --runs 12` gives them, and `find --runs 48` the times.
+
+| The optimum | With the ring | Without |
+|---|---|---|
+| Is three widths away: found in (median / nine in ten) | 3.2 / 9.6 s | 4.0 / 8.8 s |
+| Stands still | 97% | 93% |
+| Walks 0.25 µm/√s, and jumps one to two widths every 120 s | 92% | 88% |
+| Walks twice as fast, and jumps every 60 s | 86% | 81% |

@@ -4,7 +4,6 @@
 file or of a drill. `sh` blocks need other machines, hardware or minutes, so their `beamloop` commands are only parsed.
 """
 
-import asyncio
 import os
 import re
 import shlex
@@ -156,17 +155,10 @@ def call_plugin(names):
         assert index(names["q"])
 
 
-def call_sender(names):
-    async def frames():
-        yield 0, 0.0, names["frames"][0]
-
-    asyncio.run(names["send"](99, frames()))
-
-
 # The last two run in test_new_beamline.py and adapters/test_source.py.
-ELSEWHERE = ("tutorial", "advice", "instrument", "any-source")
-# Moves bring more hits, and the sender's made-up run would fail a later audit.
-LAST = ("api", "bluesky", "tags", "steering", "sender")
+ELSEWHERE = ("tutorial", "advice", "sender", "any-source")
+# Moves bring more hits.
+LAST = ("api", "bluesky", "tags", "steering")
 LIVE = [*(page for page in pages_with("console", "python") if page not in ELSEWHERE + LAST), *LAST]
 
 
@@ -179,8 +171,8 @@ def test_examples_run(page, shift, monkeypatch):
     # A correction that changes nothing is rejected, so each page gets another.
     refined.write_text(re.sub(r"(?<=corner_x = )\S+", lambda x: str(float(x[0]) + 0.01), refined.read_text()))
     names = run_page(page, given)
-    if call := {"indexing": call_plugin, "sender": call_sender}.get(page):
-        call(names)
+    if page == "indexing":
+        call_plugin(names)
 
 
 @pytest.mark.parametrize("page", pages_with("toml"))

@@ -1,4 +1,4 @@
-"""A new beamline, set up as the manual says: `init`, `up`, and the gateway of docs/how-to/instrument.md."""
+"""A new beamline, set up as the manual says: `init`, `up`, and the sender of docs/how-to/sender.md."""
 
 import json
 import os
@@ -64,7 +64,7 @@ def site(tmp_path_factory):
         assert "Traceback" not in ran.stdout
         return ran.returncode, ran.stdout
 
-    gateway = re.search(r"```python\n(.*?)```", (DOCS / "how-to/instrument.md").read_text(), re.DOTALL)[1]
+    gateway = re.search(r"```python\n(.*?)```", (DOCS / "how-to/sender.md").read_text(), re.DOTALL)[1]
     with running(folder, *BEAMLOOP, "up") as up:
         read_until(up, "Ready")
         unarmed = run("status")
@@ -78,6 +78,18 @@ def test_status_names_the_detector_until_its_gateway_answers(site):
     code, text = site.unarmed
     assert (code, "No answer from detector" in text, "has been armed" in text) == (1, True, True)
     wait_until(lambda: "No answer from" not in site.run("status")[1])
+
+
+@pytest.mark.system
+def test_the_senders_frames_are_saved_before_and_after_its_motor_moves(site):
+    def has_frames_at(jet_um):
+        result = json.loads(site.run("status", "--json")[1])
+        is_there = result["kind"] == "steady" and result["setting"]["jet_um"] == jet_um
+        return is_there and result["edge"]["coverage"]["included"] > 0
+
+    wait_until(lambda: has_frames_at(0))
+    assert site.run("steer", "jet_um=5")[0] == 0
+    wait_until(lambda: has_frames_at(5))
 
 
 @pytest.mark.system
