@@ -30,8 +30,8 @@ KNOBS = {"jet_um": KnobConfig((-200, 200)), "nozzle_um": KnobConfig((10, 200), m
 
 
 @contextmanager
-def running(folder, *command):
-    with subprocess.Popen(command, cwd=folder, **OUTPUT) as process:
+def running(folder, *command, output=OUTPUT):
+    with subprocess.Popen(command, cwd=folder, **output) as process:
         try:
             yield process
         finally:
@@ -68,7 +68,9 @@ def site(tmp_path_factory):
     with running(folder, *BEAMLOOP, "up") as up:
         read_until(up, "Ready")
         unarmed = run("status")
-        with running(folder, sys.executable, "-c", gateway):
+        with running(
+            folder, sys.executable, "-c", gateway, output={}
+        ):  # A pipe that nobody reads would fill.
             wait_until(lambda: run("status")[0] == 0)
             yield SimpleNamespace(run=run, url=url, unarmed=unarmed)
 
