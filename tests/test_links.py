@@ -30,7 +30,8 @@ def test_every_link_between_pages_leads_somewhere():
 
 
 def test_the_journal_lists_every_expected_failure_and_only_tests_that_exist():
-    pages = "".join(page.read_text() for page in [EXPECTED_FAILURES, *DOCS.rglob("*.md")])
+    table = EXPECTED_FAILURES.read_text().partition("| Bug | Test |")[2]
+    pages = table + "".join(page.read_text() for page in DOCS.rglob("*.md"))
     named = set(re.findall(r"`(\w+/\w+::\w+)`", pages))
     tests, expected_failures = set(), set()
     for path in Path(__file__).parent.glob("*/test_*.py"):
