@@ -10,7 +10,7 @@ spoilt the hit rate, and were taken out again.
 ## The decision
 
 A third state: a frame that counts as a blank, and keeps its peaks and pixels. `science/reduction/near_misses.py` finds them,
-`edge/sending/near_miss_policy.py` says when they give way, and `docs/reference/near-misses.md` has the rules.
+`edge/sending/near_miss_policy.py` says when they give way, and `docs/reference/reduction.md` has the rules.
 
 ### How a row says so
 
@@ -82,7 +82,18 @@ All on a busy machine, where runs of one program differ by up to 20%. Frames are
 
 With default settings, no mask and no doubt, the new code is one `if`. Under the small mask, switching near misses off and on within one process showed 7% (2.13 and 2.29 ms).
 That was a dozen array operations on cold caches. An early return for frames with too few peaks brought it to 1.5% (1.99 and 2.02 ms).
-The second finder adds 0.4 s to building a masked reducer, and 37 MB. The manual has the other cases.
+The second finder adds 0.4 s to building a masked reducer, and 37 MB. These are the other cases, in milliseconds of one core, from `python -m benchmarks.edge.near_misses`:
+
+| Settings | Blank | Crystal with 25 spots |
+|---|---|---|
+| Default | 2.0 | 6.7 |
+| Default, while no agent is heard | 2.0 | 6.9 |
+| A beamstop and bad pixels masked | 2.5, of which near misses take under 0.1 | 7.8 |
+| `min_peaks = 150` | 2.0 | 6.7 |
+| The same, while hits come first | 1.7 | 1.8 |
+| `false_peaks` below the default: every blank is searched twice | 3.3 | 6.6 |
+| Three quarters masked: every blank is searched twice | 4.4 | 18.5 |
+| The same, while hits come first | 2.2 | 3.8 |
 
 On real processes, at 200 Hz, for 10 s each, with the exported frames compared with the sender's own list:
 
