@@ -66,22 +66,24 @@ def test_a_move_that_waits_is_not_sent_after_a_halt(failover):
     bench.run(story)
 
 
-def test_a_delayed_halt_and_the_retry_of_a_decided_stop_leave_a_later_move_alone():
-    bench = Bench(agents=1)
+@pytest.mark.parametrize("agents", [1, 2])
+def test_a_delayed_halt_and_the_retry_of_a_decided_stop_leave_a_later_move_alone(agents):
+    bench = Bench(agents=agents)
 
     async def story():
         agent, stop = Caller(bench.world.host("client"), "agent0:1"), bench.command(id="stop", stop=True)
         then = await agent.call(AskAgentTime(), AgentTime, timeout_s=1)
-        await bench.steering.submit(stop)
+        reply = await bench.steering.submit(stop)
         bench.instrument.move_s = 10.0
         await bench.send(set={"jet_um": 100.0}, after="stop")
         await asyncio.sleep(1)
         with pytest.raises(BeamloopError, match="delayed"):
             await agent.call(HaltMotors(bench.command(stop=True), "", then.time_s), Done, timeout_s=1)
         bench.world.kill("store0")
-        assert (await bench.steering.submit(stop)).status == "unknown"
+        again = await bench.steering.submit(stop)
         bench.world.start("store0")
         assert (await bench.settled(0)).setting["jet_um"] == 100
+        assert again == reply
 
     bench.run(story)
 

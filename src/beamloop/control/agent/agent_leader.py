@@ -166,7 +166,7 @@ class AgentLeader:
         self._has_read = asyncio.Condition()
         # The ids of stops that have halted the motors undecided. Only stops are decided before them.
         self._halts = halts
-        self._decided_stops: deque[str] = deque(maxlen=MAX_WAITING_COMMANDS)  # The newest ids.
+        self._decided_stops: deque[tuple[Command, Reply]] = deque(maxlen=MAX_WAITING_COMMANDS)  # The newest.
 
     async def run(
         self,
@@ -211,6 +211,10 @@ class AgentLeader:
         return [*self._troubles.values(), self.committer.trouble, *blocked]
 
     async def submit(self, request: SubmitCommand) -> Reply:
+        # If the retry of a stop had to wait, a standby would halt the motors for it, and so end a later move.
+        for stop, reply in self._decided_stops:
+            if stop == request.command:
+                return reply
         if request.command.reindex:
             await self._decode_old_epochs()
         await self._await_knobs(request.command)
@@ -227,7 +231,7 @@ class AgentLeader:
     def on_halt(self, request: SubmitCommand) -> tuple[str, ...]:
         """Returns the knobs that this stop is limited to. Raises `Refused` if it is to halt none."""
         stop = request.command
-        if stop.id in self._decided_stops:
+        if any(decided.id == stop.id for decided, _ in self._decided_stops):
             raise Refused("That stop has been decided.")
         try:
             return self.sequencer.on_halt(stop, request.sender, self._host.now())
@@ -377,7 +381,7 @@ class AgentLeader:
                     self.sequencer.on_head_changed(self._host.now())
                 await self.committer.flush()
                 if command.stop:
-                    self._decided_stops.append(command.id)
+                    self._decided_stops.append((command, reply))
                 self.sequencer.on_decision_committed(self._host.now())
                 mover.wake()
                 self._read_now.set()
