@@ -37,6 +37,12 @@ def parse_options():
     parser.add_argument(
         "--upgrade", action="store_true", help="in place of faults, install a second build, and go back"
     )
+    parser.add_argument(
+        "--upgrade-from",
+        type=lambda path: str(Path(path).absolute()),
+        metavar="PYTHON",
+        help="the same, from the release that this interpreter has to this one. One lane stays with that release",
+    )
     parser.add_argument("--apart", action="store_true", help="no node or lane sees another's folder")
     parser.add_argument("--clocks", action="store_true", help="wall clocks are far apart, and jump")
     parser.add_argument("--silent-export", action="store_true", help="export again, with an edge node dead")
@@ -51,6 +57,7 @@ def parse_options():
     parser.set_defaults(**case)
     options = parser.parse_args()
     options.plan = case.get("plan", options.plan)
+    options.upgrade |= bool(options.upgrade_from)
     return options
 
 

@@ -52,6 +52,8 @@ def upgrades_cost_nothing(record):
                 yield f"{name} ended with {each['codes'][name]} at an orderly stop"
             if each["after"][name]["build"] in ("", each["before"][name]["build"]):
                 yield f"{name} does not show another build"
+    if restarts[-1].get("unpatched"):
+        return
     notes = [
         note for it in restarts for when in ("away", "after") for note in _gauges(it[when], NOTE).values()
     ]

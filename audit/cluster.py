@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 from audit import shortages
-from audit.site import BEAMLOOP, Site, write_site
+from audit.site import Site, write_site
 from audit.upgrades import second_build
 
 # Workers import the audit's indexer from here.
@@ -38,12 +38,15 @@ class Cluster(Site):
         for node in nodes if options.upgrade else []:
             node["machine"] = f"machine{node['name'][-1]}"
         settings = {"credentials": "credentials", "data": "data", "store": {"kind": options.store}}
-        subprocess.run([*BEAMLOOP, "init", str(folder)], check=True, capture_output=True)
+        self._first_python = options.upgrade_from or sys.executable
+        subprocess.run(
+            [self._first_python, "-m", "beamloop", "init", folder], check=True, capture_output=True
+        )
         write_site(folder, settings | {"node": nodes}, f"127.0.0.1:{options.port}", options)
         (folder / "logs").mkdir()
         super().__init__(folder)
         self.processes, self.retired, self._options = {}, set(), options
-        self.builds, self.second_build = {}, second_build(folder) if options.upgrade else None
+        self.builds, self.second_build = {}, second_build(folder, options) if options.upgrade else None
 
     def enlist(self, name):
         """Gives a node that is in no file an address. Returns the options that `cluster add` needs for it."""
@@ -66,16 +69,17 @@ class Cluster(Site):
 
     def start(self, name, file=None):
         role = self.nodes[name]["role"]
-        program = [sys.executable, "-m", "audit.wrong_clock"] if self._options.clocks else BEAMLOOP
+        python = sys.executable if self.builds.get(name) else self._first_python
+        module = "audit.wrong_clock" if self._options.clocks else "beamloop"
         if role == "edge" and ":slow:" in (self._options.plan or ""):
-            program = [sys.executable, "-m", "audit.shortages"]
+            module = "audit.shortages"
         path = os.pathsep.join(
             filter(None, [str(self.builds.get(name) or ""), str(CHECKOUT), os.environ.get("PYTHONPATH")])
         )
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
                 [
-                    *program,
+                    *(python, "-m", module),
                     "node",
                     role,
                     str(file or self._machine_of(name) / self.file.name),

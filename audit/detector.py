@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 
+from audit.earlier_lane import EarlierLane
 from audit.instrument import positions
 from audit.patterns import RIVAL_SLOT, SHAPE
 from beamloop.model.records import FRAME_INFO
@@ -120,6 +121,9 @@ class Detector:
         self.blocks.append(block)
         self._tickets[run, frames[0], repeat] = block
         lane = self._rng.choices(self.lanes, LANE_SHARES)[0]
+        if isinstance(lane, EarlierLane):
+            lane.offer_patterns(run, info, hits)
+            return
 
         def pixels():
             return [self._patterns.pixels(run, *each) for each in zip(frames, hits, strict=True)]

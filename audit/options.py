@@ -21,7 +21,7 @@ def add_load_options(parser):
     parser.add_argument(
         "--reindex", action="store_true", help="have epochs indexed again, not with --geometry"
     )
-    parser.set_defaults(changes="", silent_export=False)
+    parser.set_defaults(changes="", silent_export=False, upgrade_from=None)
     parser.add_argument("--reload", action="store_true", help="steer `reload=1` too")
     parser.add_argument("--true-rate-hz", type=float, help="the detector's, if not that of the cluster file")
     parser.add_argument("--ring", action="store_true", help="overwrite and reuse each buffer in its callback")

@@ -12,6 +12,7 @@ from audit.changes import Changes
 from audit.clients import HEALTHY, Clients
 from audit.corrections import correct_often
 from audit.detector import LANE_SHARES, Detector
+from audit.earlier_lane import EarlierLane
 from audit.exports import read_counts, read_crystals, read_data_sets, read_geometries
 from audit.formats import store_formats
 from audit.gateway import Gateway
@@ -102,7 +103,10 @@ class Session:
             host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
             callbacks = {"on_saved": detector.on_saved, "on_lost": detector.on_lost}
             threads = 0 if self.options.raw_lane and number == 1 else None
-            lane = Lane(host, edges, number, WINDOW_S, max_bytes=max_bytes, threads=threads, **callbacks)
+            if self.options.upgrade_from and number == 1:
+                lane = EarlierLane(self.cluster, number, self.options, **callbacks)
+            else:
+                lane = Lane(host, edges, number, WINDOW_S, max_bytes=max_bytes, threads=threads, **callbacks)
             lanes.append(await self._stack.enter_async_context(lane))
         detector.lanes = lanes
         self._every_lane += lanes

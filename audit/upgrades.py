@@ -1,6 +1,7 @@
 """Installs a second build one machine at a time, as the manual says: forwards, back, and forwards again.
 
 The second build is a patched copy of the package. It sends messages and stores fields that the first does not know.
+With `--upgrade-from`, the first build is an earlier release, and the second is this one as it is.
 """
 
 import asyncio
@@ -68,9 +69,11 @@ PATCHES = [
 ]
 
 
-def second_build(folder):
+def second_build(folder, options):
     """Returns the folder to put on Python's path."""
     package = Path(importlib.util.find_spec("beamloop").origin).parent
+    if options.upgrade_from:
+        return package.parent
     copy = shutil.copytree(package, folder / "second-build" / "beamloop")
     for kernels in list(
         copy.glob("**/__pycache__/*/*_" + "?" * 40)
@@ -98,6 +101,7 @@ class Upgrades(Faults):
                     return
                 if machine != machines[-1]:
                     entry["raised_early"] = not (await self._order("raise-format")).returncode
+        entry["unpatched"] = bool(options.upgrade_from)
         entry["raised"] = "is now" in (await self._order("raise-format")).stdout
         # The first build now refuses this experiment, so the closing recount and export are the second's.
         os.environ["PYTHONPATH"] = str(self._cluster.second_build)
