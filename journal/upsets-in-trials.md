@@ -35,7 +35,7 @@ The 5% outranks the target of 14 s, so that was kept. The benchmark models the o
 
 ## Against late pairs
 
-[The manual](../docs/how-to/trials.md#upsets) has today's figures. Late pairs took 66 s for a quick 20% whatever the shift had shown, and called 43% in an ordinary trial. So a knob that has shown itself calm is now over four times as quick.
+[The manual](../docs/how-to/trials.md#how-long-a-trial-takes) has today's figures. Late pairs took 66 s for a quick 20% whatever the shift had shown, and called 43% in an ordinary trial. So a knob that has shown itself calm is now over four times as quick.
 One that has not is slower: 74 s, and only 20% called. Late pairs were dropped all the same. Their test was a model where the coins are exact, they could not find a change that an upset had hidden, and keeping them meant two rules.
 They are in commit 30027706.
 
