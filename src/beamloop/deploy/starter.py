@@ -38,7 +38,7 @@ rate_hz = {rate_hz}
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
 {standby}# counter_lag_s = 0.25    # How old its count may be, one exposure included. Each verdict waits this long.
 
-# A knob that a scientist may steer. docs/how-to/steering.md has the choices.
+# A knob that a scientist may steer. docs/how-to/instrument.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]
 # kind = "detector"       # This kind and "timing" cannot touch the jet, so their verdicts do not wait.
