@@ -150,7 +150,7 @@ KINDS = {
     "threshold": Kind(
         "warning",
         "The threshold or mask rejects most hits",
-        "The rejected frames do not count as hits. They are kept as far as there is room, and can be counted later.",
+        "The rejected frames do not count as hits. They are kept as far as there is room, and can be exported.",
         "Put the threshold or the mask back, as in `beamloop steer min_peaks=12`.",
     ),
     "no_hits": Kind(
