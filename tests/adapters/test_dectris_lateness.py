@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.gateway.clock import ClockReading
 from beamloop.errors import Unreachable
+from beamloop.model.clock_time import unix_time_of
 from tests.adapters.stream2 import date_of, end, image, start
 from tests.adapters.test_dectris import BLANK, RATE_HZ, Beamline, harm
 from tests.adapters.test_dectris_stopping import Stoppable
@@ -385,6 +386,29 @@ def test_a_late_series_at_another_rate_has_its_own_rate_and_clock_time():
     assert first.began_unix_s == pytest.approx(beamline.taken[0][0][0], abs=0.1)
     assert last.rate_hz == pytest.approx(400, rel=0.02)
     assert any(it.startswith("rate: ") for it in last.warnings)
+
+
+def test_images_that_overtake_each_other_in_a_backlog_have_the_clock_times_of_their_exposures():
+    beamline = Narrow()
+    beamline.most_hz = 0.6 * RATE_HZ
+
+    async def story():
+        taking = asyncio.create_task(beamline.series(6 * RATE_HZ))
+        await asyncio.sleep(5.9)
+        queue = beamline.queue
+        for place in range(1, len(queue) - 1, 7):
+            queue[place], queue[place + 1] = queue[place + 1], queue[place]
+        await taking
+        await beamline.until(lambda: not beamline.queue)
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    dated = [
+        unix_time_of(it.frame_times, frame, it.rate_hz or RATE_HZ)
+        for it in beamline.results
+        for frame in range(it.first_frame, it.end_frame)
+    ]
+    assert dated == pytest.approx([unix_s for unix_s, _ in beamline.taken[0]], abs=0.5)
 
 
 @pytest.mark.parametrize("counter_lag_s", [0.2, 1.0])

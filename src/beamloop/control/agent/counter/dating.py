@@ -43,8 +43,10 @@ class Undated(NamedTuple):
 
 def when_ended(series: Series, listed: Sequence[Series], unread_s: float, rate_hz: float) -> Ended:
     """One that is over has ended since the counter was last read, and before the frames of all later ones."""
-    if series.frame_age and series.frame_age[0] + 1 == series.captured:
-        return Ended(series.frame_age[1], series.frame_age[1])
+    # A gateway may give the age of a frame that it has not counted yet, since it waits for one that was overtaken.
+    if series.frame_age and (ahead := series.frame_age[0] + 1 - series.captured) >= 0:
+        age_s = series.frame_age[1] + min(ahead / rate_hz, MAX_ERROR_S)
+        return Ended(age_s, age_s)
     later = listed[listed.index(series) + 1 :]
     if not (later or series.ended):
         return RUNNING
