@@ -53,18 +53,17 @@ def measure(name, geometry, calibration, block, counts, mask=None):
 
     def compress(raw):
         unmasked = converter.unmasked(block, raw, block.dtype)
-        return compressor.compress(raw, conversion, rows, drifts, np.arange(len(block)), unmasked)
+        return compressor.compress_each(raw, conversion, rows, drifts, np.arange(len(block)), unmasked)
 
     copies = [converter.raw(block.copy()) for _ in range(BLOCKS)]
-    bulk, ends = compress(copies[0]), np.cumsum(rows["pixel_bytes"], dtype=int)
-    blobs = [bulk[first:end] for first, end in zip([0, *ends], ends, strict=False)]
+    blobs = compress(copies[0])
     for blob, frame in zip(blobs, counts, strict=True):
         assert (decompress(blob, geometry.shape) == frame).all()
     coding_ms = median_ms(compress, 3 * copies) / len(block)
     reading_ms = median_ms(lambda blob: decompress(blob, geometry.shape), 24 * blobs)
     plain = counts.astype(block.dtype)
     print(
-        f"{name}, {background:.2f} photons: {len(bulk) / len(block) / 1000:.1f} kB in {coding_ms:.3f} ms, "
+        f"{name}, {background:.2f} photons: {sum(map(len, blobs)) / len(block) / 1000:.1f} kB in {coding_ms:.3f} ms, "
         f"read in {reading_ms:.3f}; bitshuffle {bitshuffled_bytes(plain) / len(block) / 1000:.0f} kB "
         f"in {median_ms(bitshuffled_bytes, 3 * [plain]) / len(block):.2f}"
     )

@@ -47,12 +47,11 @@ def stored(frames, calibration=None, mask=None, modules=(1, 1), drifts=None, **f
     drifts = np.zeros((len(frames), 1), np.float32) if drifts is None else drifts
     raw = converter.raw(frames)
     unmasked = converter.unmasked(frames, raw, frames.dtype)
-    bulk = Compressor(geometry.panel_map, converter.rough).compress(
+    blobs = Compressor(geometry.panel_map, converter.rough).compress_each(
         raw, converter.conversion(frames.dtype), rows, drifts, np.arange(len(frames)), unmasked
     )
-    ends = np.cumsum(rows["pixel_bytes"], dtype=int).tolist()
-    assert ends[-1] == len(bulk)
-    return [bulk[start:end] for start, end in itertools.pairwise([0, *ends])]
+    assert rows["pixel_bytes"].tolist() == [len(blob) for blob in blobs]
+    return blobs
 
 
 def only_in(version, *arguments, **keywords):

@@ -87,18 +87,6 @@ class Compressor:
         compressor._rough = rough
         return compressor
 
-    def compress(
-        self,
-        frames: Raw,
-        conversion: Conversion,
-        rows: Table,
-        drifts: Array,
-        numbers: Array,
-        unmasked: Unmasked,
-    ) -> bytes:
-        """What `compress_each` gives, joined."""
-        return b"".join(self.compress_each(frames, conversion, rows, drifts, numbers, unmasked))
-
     def compress_each(
         self,
         frames: Raw,

@@ -155,7 +155,7 @@ class Reducer:
         raw, conversion = as_raw(frames), self._finder.conversion(frames.dtype)
         found, drifts, _ = self._finder.find(raw, frames.dtype, rows)
         unmasked = self._converter.unmasked(frames, raw, frames.dtype)
-        self._compressor().compress(raw, conversion, rows, drifts, np.zeros(1, np.int64), unmasked)
+        self._compressor().compress_each(raw, conversion, rows, drifts, np.zeros(1, np.int64), unmasked)
         self._judge(0, found[:0], raw, conversion, rows[:0])
         self._finder.pedestal_tracker.warm_up(frames[0])
         self._hot_pixels.warm_up(found, raw, conversion)

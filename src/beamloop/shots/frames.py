@@ -10,14 +10,7 @@ import numpy as np
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import Unreachable
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
-from beamloop.ledger.counting.rules import (
-    are_disputed,
-    are_rechecked,
-    findings_in,
-    row_rank,
-    trait_bits,
-    traits_of,
-)
+from beamloop.ledger.counting.rules import are_disputed, are_hits, row_rank, trait_bits, traits_of
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import (
@@ -165,8 +158,7 @@ class _Records:
         places, epoch = self._places(end_frame), self._epoch
         rows, marks, outcomes = self._rows.take(places), self._marks[places], self._outcomes.take(places)
         clear = ~are_disputed(self._trait_bits[places])
-        recovered = are_rechecked(findings_in(marks), epoch) & self._once_indexed[places]
-        hit = clear & ((marks & Mark.HIT.value != 0) | recovered)
+        hit = clear & are_hits(marks, self._once_indexed[places], epoch)
         indexed = hit & (outcomes["status"] == Status.INDEXED.value)
         return {
             **{name: rows[name].copy() for name in ROW_COLUMNS},

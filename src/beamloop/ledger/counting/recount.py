@@ -17,14 +17,12 @@ from beamloop.ledger.counting.batch_group import BatchGroup
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.rules import (
     are_disputed,
-    are_rechecked,
+    are_hits,
     are_rows_alone,
-    findings_in,
     row_rank,
     trait_bits,
     traits_of,
 )
-from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import (
     FRAME_KINDS,
@@ -88,8 +86,7 @@ class Recount:
             sums = np.zeros((len(Counts._fields), len(epoch.tagging.labels) or 1), np.int64)
             for rows, outcomes, bits, once_indexed in chunks.values():
                 marks, disputed = (~rows).astype(np.uint16), are_disputed(bits)
-                recovered = are_rechecked(findings_in(marks), epoch) & (once_indexed != 0)
-                hit = (rows != 0) & ~disputed & ((marks & Mark.HIT.value != 0) | recovered)
+                hit = (rows != 0) & ~disputed & are_hits(marks, once_indexed != 0, epoch)
                 answered = hit & (outcomes != 0)
                 indexed = answered & (~outcomes >> np.uint64(32) == Status.INDEXED.value)
                 tags = (~rows >> np.uint64(16)).astype(np.uint8)

@@ -118,6 +118,11 @@ def are_rechecked(findings: Table, epoch: Epoch) -> npt.NDArray[np.bool_]:
     return np.asarray((findings & Finding.NOT_A_CRYSTAL.value != 0) & on_rings & epoch.rechecks)
 
 
+def are_hits(marks: Table, once_indexed: npt.NDArray[np.bool_], epoch: Epoch) -> npt.NDArray[np.bool_]:
+    """Which frames with these marks are hits, by screening or by a lattice. The caller leaves out disputed ones."""
+    return np.asarray((marks & _HIT != 0) | (are_rechecked(findings_in(marks), epoch) & once_indexed))
+
+
 def findings_in(marks: Table) -> Table:
     return np.asarray(marks >> FINDINGS_SHIFT)
 
