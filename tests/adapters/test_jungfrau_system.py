@@ -33,7 +33,7 @@ pytestmark = pytest.mark.system
 
 DETECTOR, RATE_HZ = Detector(across=1, down=4), 40
 SPOTS = np.s_[16::32, 100::200]
-BITS = np.arange(12)
+BITS = np.arange(16)  # Enough for every shot until the test times out.
 
 
 class Streams:
