@@ -18,10 +18,13 @@ import signal
 import sys
 import tempfile
 import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
+import xxhash
 
 from beamloop.adapters.gateway.serving import alongside
 from beamloop.api.client.client import connect
@@ -147,9 +150,35 @@ async def measure(path, addresses, modules, places, options):
     return ended - began
 
 
+class PixelCheck:
+    """Decodes the stored pixels on all cores, since one core would take much longer than the run."""
+
+    def __init__(self, detector, photons):
+        self._detector, self._photons, self._cores = detector, photons, len(os.sched_getaffinity(0))
+        self._threads, self._pending, self._seen = ThreadPoolExecutor(self._cores), deque(), set()
+
+    def add(self, blob, place, complaint):
+        """`place` names the photons that were sent. A blob that is the same as an earlier one is not decoded again."""
+        if (key := (place, xxhash.xxh3_128_digest(blob))) not in self._seen:
+            self._seen.add(key)
+            self._pending.append(self._threads.submit(self._check, blob, place, complaint))
+        self.wait(2 * self._cores)
+
+    def wait(self, n_left=0):
+        while len(self._pending) > n_left:
+            self._pending.popleft().result()
+
+    def _check(self, blob, place, complaint):
+        stored = decompress(blob, self._detector.shape).reshape(self._detector.n_ports, -1)
+        for part, sent in zip(stored, self._photons[place].reshape(stored.shape), strict=True):
+            if (part != sent).any() and (part != MASKED).any():
+                raise SystemExit(complaint)
+
+
 def check_stored(cluster, detector, photons, places):
     """Returns how many frames are on two edge nodes, and how many of those are whole."""
-    copies, partial, checked = np.zeros(len(places), int), np.zeros(len(places), bool), {}
+    copies, partial = np.zeros(len(places), int), np.zeros(len(places), bool)
+    pixels = PixelCheck(detector, photons)
 
     def batches(node):
         return (it.records for it in read_folder(folder_of(cluster, node.name), [Kind.FRAMES]))
@@ -166,16 +195,13 @@ def check_stored(cluster, detector, photons, places):
                 right = is_hit <= (place >= N_BLANKS)
                 right &= partial[row["frame"]] or hits.setdefault(place, is_hit) == is_hit
                 blob = bytes(records.bulk[stop - int(row["pixel_bytes"]) : stop])
-                if (blob or is_hit) and blob != checked.get(place):
-                    stored, checked[place] = (
-                        decompress(blob, detector.shape).reshape(detector.n_ports, -1),
-                        blob,
-                    )
-                    present = (stored != MASKED).any(axis=1)
-                    right &= np.array_equal(stored[present], photons[place].reshape(stored.shape)[present])
+                complaint = f"{node.name} holds a wrong record of frame {row['frame']}"
                 if not right:
-                    raise SystemExit(f"{node.name} holds a wrong record of frame {row['frame']}")
+                    raise SystemExit(complaint)
+                if blob or is_hit:
+                    pixels.add(blob, place, complaint)
         copies += held
+    pixels.wait()
     print(f"{sum(hits.values())} of {sum(it >= N_BLANKS for it in hits)} different crystals were hits.")
     return (copies >= 2).sum(), ((copies >= 2) & ~partial).sum()
 
