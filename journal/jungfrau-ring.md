@@ -103,6 +103,27 @@ That is 12 ms, or 26.5 cores. Two things stand in the way of more:
   The lanes take 1.8 ms a frame at 1,500 frames/s and 3.1 at 2,200, for the same work. Cores that share their execution units would show the same, and the two were not told apart.
 - **The scheduler.** 5.5 cores stood idle while the lanes' threads were queued for 7.7 ms a frame. The DECTRIS gateway shows the same. This machine's kernel starts with `sched_vcpu_pack`, which by its name packs threads onto few cores.
 
+## Runs of a minute
+
+These ran on the quiet machine, at 416432d8. "Steal" is the core-seconds that its host withheld. Three runs were planned, and there was time for two.
+
+| Benchmark | First run | Second run |
+|---|---|---|
+| 4M, 2,200 frames/s, 2% hits | All 132,000 frames whole; steal 1 | 109,486 whole, or 1,823 frames/s; steal 202 |
+| 3,000 offered, for 20 s | 1,836 whole frames/s; steal 77 | 1,852; steal 55 |
+| Of that, frames saved in each of the first three seconds | 1,464, 1,141, 2,044 | 1,232, 663, 710 |
+| And in each later second, on average | 1,905 | 2,072 |
+| DECTRIS, 3,600 offered | 3,072 frames/s, all saved; steal 29 | 91,018 of 216,315 frames dropped; steal 435 |
+
+Release 0.6.0 ran the DECTRIS row in turn with these. It dropped 50,525, 113,737 and 31,718 frames, with a steal of 51, 515 and 12.
+
+The overload saves 83 to 84% of 2,200 frames/s, where 90% was wanted. We changed nothing, since neither cause has a small fix:
+
+- The first seconds are the worst. The mock dropped up to 206 and 407 frames a port, so the ports had fallen behind, as in the earlier run at 4,400 frames/s.
+- Later seconds reach 87 to 94%. The mock shares the machine, and by the table above its 800 further frames a second take 1.6 cores. Steal took about one more.
+
+The rows with 30% and 60% hits gave no result. The benchmark decoded both copies of every hit on one core, and a limit of 170 s on each row cut that check off. It now decodes each different blob once, on all cores.
+
 ## A user's source
 
 The generator's one thread copies each frame, and a hand-written lane only hashes it. Frames of 8 MB on the quiet machine, in single runs:
@@ -113,7 +134,20 @@ The generator's one thread copies each frame, and a hand-written lane only hashe
 | Shared among four threads of a pool, each of which needs the interpreter | 550 | 40% |
 | Past the caches, with larger batches and shorter turns of the interpreter | 770 | 62% |
 
-So the helpers now sleep and wake inside a kernel. Not copying at all was rejected: nothing shows that a generator will leave a view of its buffer alone.
+Not copying at all was rejected: nothing shows that a generator will leave a view of its buffer alone.
+
+We then guessed that the pool had failed only because its threads waited for the interpreter, and built threads that sleep and wake inside a kernel. That guess was wrong, and they have been removed, together with the copy past the caches.
+The last version with them is `src/beamloop/adapters/source/copying.py` at e842a881.
+
+| Copy | Frames/s | The lane's | Share |
+|---|---|---|---|
+| Past the caches, shared among four such threads; one run | Not recorded | Not recorded | 60% |
+| numpy's again, as now; two runs | 665, 780 | 1,129, 1,449 | 59%, 54% |
+
+These runs were not made in turn, and the lane's own rate differs by a quarter between runs. So a gain of a few points by the copy past the caches can be neither shown nor ruled out.
+
+The target of 80% is missed. In both runs 27 of the 32 cores were idle, and the whole gateway used 3.0 to 3.5 ms of CPU a frame, so one thread is the limit. A frame took 1.3 to 1.5 ms, and the target allows 0.9 to 1.1.
+One core copies 8 MB in about 1 ms, so one copying thread can hardly reach the target. Why four did not help was never traced. A sender that needs more should use a lane with a ring, which neither copies nor hashes.
 
 ## The real slsReceiver
 
