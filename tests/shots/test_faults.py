@@ -98,7 +98,7 @@ def test_tables_and_a_live_map_end_with_the_truth_and_the_ledger_is_not_disturbe
             await asyncio.sleep(2)
             viewer.cancel()
             epochs = await epochs_now(hutch, shots)
-            table = _table_of([it async for it in shots.table(epochs, range(1 << 62))])
+            table = _table_of([it async for it in shots.table(epochs, range(1 << 62), hutch.seen.results)])
             wells = await shots.map(MAP, epochs, ["16"])
         assert (await audit(hutch)).agrees
         saved = np.concatenate([hutch._of(it) for it in hutch.epochs[:2]])
@@ -118,6 +118,39 @@ def test_tables_and_a_live_map_end_with_the_truth_and_the_ledger_is_not_disturbe
         ):
             assert counts == np.bincount(among % 16, minlength=16).tolist()
         assert (wells.saved, wells.captured) == (len(saved), hutch.epochs[1].end_frame)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("hutch", [0], indirect=True)
+@pytest.mark.parametrize("cause", ["both copies in the silent rack", "the other copy was wiped"])
+def test_a_table_is_refused_while_only_silent_nodes_have_some_of_its_frames(hutch, cause):
+    racks = {"edge0": "a", "edge1": "a", "edge2": "b"}
+    nodes = tuple(msgspec.structs.replace(it, rack=racks.get(it.name)) for it in hutch.cluster.node)
+    hutch.cluster = msgspec.structs.replace(hutch.cluster, node=nodes)
+    silent = ["edge0", "edge1"] if "rack" in cause else ["edge0"]
+
+    async def table(shots):
+        epochs = await epochs_now(hutch, shots)
+        return _table_of([it async for it in shots.table(epochs[:1], range(1 << 62), hutch.seen.results)])
+
+    async def story():
+        hutch.world.kill("edge2")
+        await asyncio.sleep(3)
+        await hutch.finish()
+        for name in "edge0", "edge1":
+            hutch.world.kill(name)
+        if "wiped" in cause:
+            hutch.world.wipe("edge1")
+        for name in sorted(racks.keys() - silent):
+            hutch.world.start(name)
+        await hutch.until_answering(racks.keys() - silent)
+        with closing(service.Shots(hutch.host, hutch.cluster, hutch.store)) as shots:
+            with pytest.raises(Unreachable, match=", ".join(silent)):
+                await table(shots)
+            hutch.world.start("edge0")
+            await hutch.until_answering(["edge0"])
+            assert np.array_equal((await table(shots))["frame"], hutch._of(hutch.epochs[0]))
 
     hutch.run(story)
 

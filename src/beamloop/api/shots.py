@@ -13,6 +13,7 @@ from starlette.exceptions import HTTPException
 
 from beamloop.api.guard import decoded_body
 from beamloop.api.recent import Recent
+from beamloop.api.result_index import ResultIndex
 from beamloop.api.routes import Before, Count
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
@@ -69,7 +70,8 @@ class ShotRoutes:
     ) -> Response:
         """Every saved frame of the epochs from `epoch` to `last_epoch`, blanks included, in binary pieces."""
         numbers = range(first_frame, 1 << 63 if end_frame is None else end_frame)
-        pieces = (await self._loaded()).table(await self._epochs(epoch, last_epoch), numbers)
+        epochs, results = await self._epochs(epoch, last_epoch)
+        pieces = (await self._loaded()).table(epochs, numbers, results)
         first = await anext(pieces)  # An error in it still gets its status and its words.
 
         async def parts() -> AsyncIterator[bytes]:
@@ -95,10 +97,10 @@ class ShotRoutes:
         return as_json(msgspec.Raw(await self._recent.fresh(question, partial(self._map, *question))))
 
     async def _map(self, key: "SurveyKey", bins: tuple[str, ...]) -> bytes:
-        epochs = await self._epochs(*key[1:])
+        epochs, _ = await self._epochs(*key[1:])
         return msgspec.json.encode(await (await self._loaded()).map(key, epochs, bins))
 
-    async def _epochs(self, first: int | None, last: int | None) -> list[Epoch]:
+    async def _epochs(self, first: int | None, last: int | None) -> tuple[list[Epoch], ResultIndex]:
         shots, feed = await self._loaded(), self._services.feed
         await feed.current()
         await shots.read_epochs()
@@ -117,7 +119,7 @@ class ShotRoutes:
         if not 1 <= len(numbers) <= MOST_EPOCHS:
             raise InputError(f"Ask for 1 to {MOST_EPOCHS:,} epochs, with the earliest first.")
         results = await feed.some(numbers)
-        return [shots.so_far(it, results.get(it)) for it in numbers]
+        return [shots.so_far(it, results.get(it)) for it in numbers], results
 
     async def _loaded(self) -> "Shots":
         """On first use, and off the event loop: it brings in numba, which would slow every restart."""

@@ -3,7 +3,8 @@
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NoReturn
 
 import numpy as np
 
@@ -64,11 +65,15 @@ class EdgeLogs:
 
     def require_enough(self) -> None:
         """Raises `Unreachable` if both copies of a batch may be on nodes that did not answer."""
-        if not enough_answered(silent := sorted(self._ranges.silent), failure_domains(self._edges)):
-            self._probed_at = -math.inf
-            raise Unreachable(
-                f"Frames may lie on the edge nodes {', '.join(silent)}, which are not answering."
-            )
+        if not enough_answered(self._ranges.silent, failure_domains(self._edges)):
+            self.refuse_without(self._ranges.silent)
+
+    def refuse_without(self, silent: Collection[str]) -> NoReturn:
+        """Raises `Unreachable`. The next reader tries these nodes again."""
+        self._probed_at = -math.inf
+        raise Unreachable(
+            f"Frames may lie on the edge nodes {', '.join(sorted(silent))}, which are not answering."
+        )
 
     def close(self) -> None:
         self._ranges.close()
@@ -83,6 +88,7 @@ class Stretch:
         """`epoch` is at the indexing version that is to count."""
         self.epoch, self.first_frame, self.end_frame = epoch, first_frame, first_frame
         self.columns: Columns = {}  # One element for each saved frame, by rising number.
+        self.silent: set[str] = set()  # The nodes that did not say what they hold in the last update.
         self._classifier, self._declared = classifier, declared
         self._read = BatchSet()
         self._pulse_ids: PulseIds | None = None
@@ -93,6 +99,7 @@ class Stretch:
         ranges, frames = await logs.reader(), AskRange(self.epoch.run, self.first_frame, end_frame)
         held, later = await ranges.locate(frames), await locate_later_values(ranges, frames, self._pulse_ids)
         logs.require_enough()
+        self.silent = ranges.silent.copy()
         listed = BatchSet.union([*held.values(), *later.values()])
         if self.columns and end_frame == self.end_frame and listed <= self._read:
             return False

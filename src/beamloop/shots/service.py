@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -69,8 +69,14 @@ class Shots:
             )
         return replace(epoch, end_frame=end_frame)
 
-    async def table(self, epochs: Sequence[Epoch], frames: range) -> AsyncIterator[FramePiece]:
-        """The saved ones of these frame numbers, in at least one piece. `epochs` are as `so_far` gives them."""
+    async def table(
+        self, epochs: Sequence[Epoch], frames: range, results: Mapping[int, Result]
+    ) -> AsyncIterator[FramePiece]:
+        """The saved ones of these frame numbers, in at least one piece. `epochs` are as `so_far` gives them.
+
+        Raises `Unreachable` if an edge node is silent, and an epoch has more gaps than its result allows. Then both
+        copies of some frames lie in the silent rack, or the copy that answered has been lost with its disk.
+        """
         spans = [
             (it, max(it.first_frame, frames.start), min(it.end_frame or 0, frames.stop)) for it in epochs
         ]
@@ -79,25 +85,34 @@ class Shots:
                 raise InputError(
                     f"The frame counter leapt in epoch {epoch.number}. Ask for a range of its frames."
                 )
-        reading: deque[asyncio.Task[FramePiece]] = deque()
+        may_lack = {it.number: _most_unsaved(it, results.get(it.number)) for it in epochs}
+        reading: deque[asyncio.Task[Stretch]] = deque()
+
+        async def next_piece() -> FramePiece:
+            epoch = (stretch := await reading.popleft()).epoch
+            may_lack[epoch.number] -= stretch.end_frame - stretch.first_frame - len(stretch.columns["frame"])
+            if stretch.silent and may_lack[epoch.number] < 0:
+                self._table_logs.refuse_without(stretch.silent)
+            columns = {name: (it.dtype.str, it.tobytes()) for name, it in stretch.columns.items()}
+            return FramePiece(epoch.number, epoch.run, epoch.tagging.labels, columns)
+
         try:
             for epoch, first, end in [it for it in spans if it[1] < it[2]] or spans[:1]:
                 for start in range(first, max(end, first + 1), STRETCH_FRAMES):
-                    reading.append(asyncio.create_task(self._piece(epoch, start, max(end, start))))
+                    reading.append(asyncio.create_task(self._read(epoch, start, max(end, start))))
                     if len(reading) >= STRETCHES_AT_ONCE:
-                        yield await reading.popleft()
+                        yield await next_piece()
             while reading:
-                yield await reading.popleft()
+                yield await next_piece()
         finally:
             for task in reading:
                 abandon(task)
 
-    async def _piece(self, epoch: Epoch, first_frame: int, end_frame: int) -> FramePiece:
+    async def _read(self, epoch: Epoch, first_frame: int, end_frame: int) -> Stretch:
         async with self._table_turn:
             stretch = Stretch(epoch, first_frame, self._classifier, self._cluster.values)
             await stretch.update(self._table_logs, min(first_frame + STRETCH_FRAMES, end_frame))
-        columns = {name: (it.dtype.str, it.tobytes()) for name, it in stretch.columns.items()}
-        return FramePiece(epoch.number, epoch.run, epoch.tagging.labels, columns)
+        return stretch
 
     async def map(self, key: SurveyKey, epochs: Sequence[Epoch], bins: Sequence[str]) -> ShotMap:
         names, parsed = key[0], [parse_bins(it) for it in bins]
@@ -154,3 +169,11 @@ class Shots:
         survey, timer = self._surveys.pop(key)
         timer.cancel()
         return survey
+
+
+def _most_unsaved(epoch: Epoch, result: Result | None) -> int:
+    """How many of the epoch's frames its result has not counted. Either of the two may reach further."""
+    n_frames = (epoch.end_frame or 0) - epoch.first_frame
+    if result is None:
+        return n_frames
+    return max(n_frames, result.edge.coverage.captured) - result.edge.coverage.included
