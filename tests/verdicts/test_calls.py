@@ -87,6 +87,25 @@ def test_unanswered_hits_widen_the_interval_instead_of_dropping_out(first_to_fin
     assert late.low < 0.5 < late.high < late.low + (early.high - early.low) / 2
 
 
+def test_outcomes_that_wait_behind_a_slow_hit_are_not_taken_for_failures():
+    review, random = calm_review(), np.random.default_rng(0)
+    finished(review, 0, 0.3, seconds=12)
+    hand = Hand(review, 1, 1_000_000)
+    hand.capture(flags(0.3, 12, 1))
+
+    def index_some(slices, count):
+        sent = [frame for index in slices for frame in hand.sample.take(index, count)]
+        hand.answer(sent, random.random(len(sent)) < 0.6)
+
+    index_some(range(80), 20)
+    hand.sample.take(0, 1)  # Until it is answered, no later outcome is tallied.
+    index_some(range(80), 10)
+    index_some(range(80, 240), 30)
+    verdict = hand.report().verdict
+    assert verdict.index_rate in ("undecided", "same")
+    assert verdict.change["index_rate"].value == pytest.approx(1, abs=0.05)
+
+
 def test_slices_count_by_their_hits_not_by_how_many_were_sampled():
     hand = Hand(calm_review())
     hand.capture(flags(0.6, 2))

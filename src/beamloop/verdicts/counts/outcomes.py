@@ -164,6 +164,12 @@ class Outcomes:
         settled = unanswered == 0
         return Counts(indexed * settled, answered * settled, self.sample_dispersion)
 
+    def sampled_counts(self) -> Counts:
+        """The counts that the value of `index_rate` rests on. An unanswered hit counts as `rate_guess` of a success."""
+        prefix = self._prefixes[self._lengths[1]]
+        indexed = prefix[_SUCCESSES] + self.rate_guess * prefix[_UNANSWERED]
+        return Counts(indexed, self.sampled, self.sample_dispersion)
+
     def resolution_series(self) -> Series:
         """In units of `RESOLUTION_WANDER`."""
         return Series(*_resolution_series(self._tallies))

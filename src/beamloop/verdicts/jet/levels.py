@@ -142,16 +142,12 @@ class Stretch:
         return Counts(hits, exposures(self.tallies, profile) * (frames > 0), dispersion)
 
     def log_series(self, metric: str, profile: Profile, steps: Sequence[int]) -> Linearised:
-        """For the model. A slice that still lacks outcomes gets the mean of the others: its limits allow for that."""
+        """For the model. What still lacks an outcome gets the mean of the rest: the limits allow for that."""
         if metric == "hit_rate":
             return log_series(self._exposed_hits(profile), [*steps], self.slice_s)
-        sampled = self._outcomes.sampled
         if metric == "index_rate":
-            indexed, answered, dispersion = self._outcomes.index_counts()
-            rate = indexed.sum() / answered.sum() if answered.any() else self._outcomes.rate_guess
-            counts = Counts(np.where(answered > 0, indexed, rate * sampled), sampled, dispersion)
-            return log_series(counts, [*steps], self.slice_s)
-        values, noise = self._outcomes.resolution_series()
+            return log_series(self._outcomes.sampled_counts(), [*steps], self.slice_s)
+        sampled, (values, noise) = self._outcomes.sampled, self._outcomes.resolution_series()
         usual = (USUAL_SPREAD / RESOLUTION_WANDER) ** 2 / self._outcomes.rate_guess / np.maximum(sampled, 1)
         zeros = np.zeros(len(self))
         if not len(values):
