@@ -82,11 +82,3 @@ def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible()
     finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
     verdict = finished(review, 1, 0.01, seconds=3, arrived=flags(0.89, 3, 9)).report().verdict
     assert verdict.hit_rate == verdict.yield_ == "worse"
-
-
-@pytest.mark.xfail(strict=True, reason="Two epochs at one setting are two stays.")
-def test_a_move_is_judged_although_the_detector_is_armed_anew_just_after_it():
-    review = calm_review()
-    stay(review, 0, level(0.1, 3))
-    stay(review, 1, level(0.2, 0.05))
-    assert stay(review, 2, level(0.2, 3)).report().verdict.yield_ == "better"

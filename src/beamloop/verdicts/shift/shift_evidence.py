@@ -18,7 +18,7 @@ from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import CONFIRM_S, Evidence, pack, unpack
 from beamloop.verdicts.jet.reversals import Jump
-from beamloop.verdicts.jet.upset import UpsetBound
+from beamloop.verdicts.jet.upset import BRIEF_S, UpsetBound
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.best import (
@@ -270,7 +270,22 @@ class ShiftEvidence:
         return self._steady.before(number)
 
     def reference_of(self, number: int) -> int | None:
-        """The last steady epoch before it that had any beam and jet."""
+        """The last steady epoch before it that had any beam and jet, unless it takes over that one's move."""
+        against = self._last_with_frames(number)
+        if against is not None and self._successor_of(against) == number:
+            return self._last_with_frames(against)
+        return against
+
+    def _successor_of(self, number: int) -> int | None:
+        """The epoch that is judged on this one's move too, since this one ended just after it without another move."""
+        if self.spans[number].seconds >= BRIEF_S:
+            return None
+        earlier, later = self._last_with_frames(number), self._steady.after(number)
+        if earlier is None or later is None or self.is_same_setting(earlier, number):
+            return None
+        return later if self.is_same_setting(number, later) else None
+
+    def _last_with_frames(self, number: int) -> int | None:
         against = self._with_frames.before(number)
         while against is not None and not self._has_frames(against):
             against = self._with_frames.before(against)
@@ -287,7 +302,11 @@ class ShiftEvidence:
     def _steady_up_to_frames(self, after: int) -> Iterator[int]:
         while (number := self._steady.after(after)) is not None:
             yield (after := number)
-            if number in self._with_frames and self._has_frames(number):
+            if (
+                number in self._with_frames
+                and self._has_frames(number)
+                and self._successor_of(number) is None
+            ):
                 return
 
     def _has_frames(self, number: int) -> bool:
