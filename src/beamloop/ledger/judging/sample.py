@@ -27,6 +27,7 @@ from beamloop.ledger.judging.hash_order import (
     highest_answered,
     next_rows,
     order_keys,
+    sample_keys,
 )
 from beamloop.ledger.judging.long_epochs import KeptSlices
 from beamloop.model.entries import ENTRY, Fact, Mark
@@ -400,6 +401,7 @@ def compile_kernels() -> Table:
     _give_tickets(sent, 0, 1, np.zeros(1, _REACH), 0, entries, keys, tickets, rows)
     _note_answers(sent, 1, entries, tickets)
     highest_answered(entries, keys)
+    sample_keys(0, 0, 1)
     count_slice(tallies, 0, 0, entries, _tallied(entries, keys, NO_KEY, tickets, 1, sent)[0])
     count_tag(tallies.copy(), 0, 0, entries, np.ones(2, np.bool_), 0, tallies)
     return tallies
