@@ -172,11 +172,12 @@ def test_the_sample_stays_dense_until_two_seconds_after_the_verdicts_wait(upset_
     assert sampled == [FIRST_HITS] * dense_slices + [LATER_HITS] * (160 - dense_slices)
 
 
-def test_the_indexer_may_work_without_a_pause_only_while_a_new_verdict_waits_for_it():
-    scene = Scene()
+@pytest.mark.parametrize(("upset_s", "too_long_s"), [(0.0, 2.25), (0.9, 3.0), (1.2, 3.25)])
+def test_the_indexer_may_work_without_a_pause_only_while_a_new_verdict_waits_for_it(upset_s, too_long_s):
+    scene = Scene(upset_s)
     scene.run(0.2)
     awaited = []
-    for seconds, share in (0.5, 0.2), (3.5, 0.2), (1.5, 0.02):
+    for seconds, share in (0.5, 0.2), (too_long_s, 0.2), (1.5, 0.02):
         scene.run(share, seconds)
         awaited.append(scene.hutch.is_awaited(len(scene.hands) - 1))
     assert awaited == [True, False, False]

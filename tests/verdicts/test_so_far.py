@@ -8,7 +8,7 @@ from itertools import groupby
 import numpy as np
 import pytest
 
-from beamloop.ledger.judging.verdict_state import WORTH_WEIGHING, VerdictState
+from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.results import SoFar
 from beamloop.verdicts.headline import CANNOT_TELL, TOO_EARLY
 from benchmarks.verdicts import so_far
@@ -53,9 +53,7 @@ def test_a_twofold_change_is_stated_within_a_second_and_long_before_its_verdict(
     assert {(it.so_far.hit_rate.call, it.so_far.index_rate.call, it.so_far.yield_.call) for it in late} == {
         (call, "undecided", call)
     }
-    assert {it.yield_ for it in late} == {"undecided"} and late[-1].so_far.yield_.held_s >= 3 * (
-        1 - WORTH_WEIGHING
-    )
+    assert {it.yield_ for it in late} == {"undecided"} and late[-1].so_far.yield_.held_s >= 2.9
 
 
 def test_a_change_of_the_indexing_rate_is_stated_of_it_and_of_the_yield_alone():
