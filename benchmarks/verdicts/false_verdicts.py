@@ -3,7 +3,7 @@
 python -m benchmarks.verdicts.false_verdicts [--moves N] [--trace FILE] [--only WORD] [--shard I/N] [--seed N]
 
 Each jet is played with the `upset_s` that its case declares, with the default wait, and with no wait unless its moves
-upset it.
+upset it or make it rougher.
 """
 
 import argparse
@@ -50,7 +50,7 @@ def all_cases(traces: list[Path]) -> list[Case]:
 def _moves_touch_the_jet(case: Case) -> bool:
     random = np.random.default_rng(0)
     return any(
-        it.upset or it.upset_sigma or it.restarts or it.afresh or it.sigma != case.start.sigma
+        it.upset or it.upset_sigma or it.sigma != case.start.sigma
         for it in (case.step(replace(case.start, hit_prob=0.1), random) for _ in range(100))
     )
 

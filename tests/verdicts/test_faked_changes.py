@@ -48,3 +48,17 @@ def test_the_chance_of_a_gain_does_not_count_every_feared_upset_as_likely(factor
     stay(review, 0, level(0.02, 15))
     verdict = stay(review, 1, level(0.02 * factor, 4.5)).report().verdict
     assert verdict.yield_ == "undecided" and least <= verdict.chance_better <= most
+
+
+def test_the_first_swings_of_a_jet_that_a_move_has_made_rough_and_slow_seldom_get_a_verdict():
+    """These are the eight of the first hundred shifts whose swings look most like a change."""
+    case, runs = (
+        CASES["after 20 calm moves, the first to roughen and slow it"],
+        (5, 18, 26, 29, 45, 54, 71, 77),
+    )
+    assert sum(bool(play(case, run, 904417, direct=True, sparing=True)[0].wrong) for run in runs) < 5
+
+
+def test_a_slow_wander_that_starts_afresh_at_each_move_is_seldom_called_for_a_knob_without_a_wait():
+    case = replace(CASES["20% over 4 s, afresh"], declared_s=0.0, changes_a_run=6)
+    assert sum(bool(it.wrong) for it in play(case, 3, 904417, direct=True, sparing=True)) <= 1

@@ -29,7 +29,12 @@ from beamloop.verdicts.jet.upset import BRIEF_S
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, LONGEST_WALK_S
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Errors
-from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
+from beamloop.verdicts.ratios import (
+    HIT_RATE_AFTER_A_SHORT_WAIT,
+    STANDARDS,
+    YIELD_AFTER_A_FACTOR,
+    ratios_between,
+)
 from beamloop.verdicts.risk import (
     ALLOWED,
     GAP_RISK,
@@ -41,6 +46,7 @@ from beamloop.verdicts.risk import (
 )
 from beamloop.verdicts.shams import widening
 from beamloop.verdicts.shift.between import NOTHING_BETWEEN, Between
+from beamloop.verdicts.shift.knob_memory import PRESUMED_UPSET
 
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
 UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
@@ -103,7 +109,7 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     for metric, change in changes.items():
         if terms.hits_differ and metric in ("hit_rate", "index_rate"):
             continue
-        standard, change = _to_test(metric, change, calls)
+        standard, change = _to_test(metric, change, calls, pair.later.wait_s)
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
         calls[metric], found = _call(change, standard, margin, standing[metric], terms)
         nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))
@@ -168,8 +174,12 @@ def _ends(pair: Pair, start: Levels) -> dict[str, Estimate]:
     }
 
 
-def _to_test(metric: str, change: "_Change", calls: Mapping[str, Call]) -> tuple[Standard, "_Change"]:
+def _to_test(
+    metric: str, change: "_Change", calls: Mapping[str, Call], wait_s: float = 0.0
+) -> tuple[Standard, "_Change"]:
     """The standard for a metric and what it is applied to, given the calls on the metrics before it."""
+    if metric == "hit_rate" and 0 < wait_s < PRESUMED_UPSET.wait_s:
+        return HIT_RATE_AFTER_A_SHORT_WAIT, change
     factors = {calls.get("hit_rate"), calls.get("index_rate")} & {"better", "worse"}
     if metric != "yield" or not factors:
         return STANDARDS[metric], change

@@ -7,6 +7,7 @@ under the model the chance that it ever gets there is about 1 / `odds` at most, 
 
 import dataclasses
 import math
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -30,6 +31,10 @@ ANY_VARIANCE = 100.0  # Of a value that could be anything.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
 # For a move. Most change a rate by a fifth to twofold, and weight on smaller changes mostly makes false calls.
 _OF_A_MOVE = np.array([(0.07, 0, 0.2), (0.41, 0.5, 0.2), (0.34, 1, 0.17), (0.14, 3.2, 0.9), (0.04, 0, 3)])
+# A jet that a move has disturbed seldom fakes a twofold change. So a wary test asks for more before it calls less.
+_OF_A_LARGE_MOVE = _OF_A_MOVE.copy()
+_OF_A_LARGE_MOVE[:3, 0] = 0.028, 0.164, 0.425
+_AIMS = {"anywhere": _ANYWHERE, "moves": _OF_A_MOVE, "large moves": _OF_A_LARGE_MOVE}
 REVERSED_WEIGHT = 0.03  # The most that may be feared of a change in the other direction than is called.
 IDLE_SHARE = 1 / 3  # Of the moves are taken to change nothing, where a chance is given.
 # The model's errors lean to the safe side, as a call needs. A chance is best calibrated with this share of them.
@@ -119,7 +124,7 @@ class Standard:
     odds: float
     effect: float  # The usual size of a log change.
     higher_is_better: bool = True
-    is_aimed: bool = False  # At the changes that moves usually make.
+    aim: Literal["anywhere", "moves", "large moves"] = "anywhere"  # The changes that it is quickest to call.
 
     def stricter(self, factor: float) -> "Standard":
         return self if factor == 1 else dataclasses.replace(self, odds=self.odds * factor)
@@ -150,7 +155,7 @@ class Standard:
 
     def differs_from_one(self, ratio: Estimate) -> bool:
         sign = 1 if ratio.log_value > 0 else -1
-        bound, normals = self._normals(ratio, sign, _OF_A_MOVE if self.is_aimed else _ANYWHERE)
+        bound, normals = self._normals(ratio, sign, _AIMS[self.aim])
         error = abs(ratio.log_value) - bound
         if error <= 0 or _excess(error, *normals, self.odds) < 0:
             return False

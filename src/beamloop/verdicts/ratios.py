@@ -11,12 +11,14 @@ from beamloop.verdicts.jet.levels import Levels
 from beamloop.verdicts.risk import ODDS, YIELD_ODDS_AFTER_A_FACTOR
 
 STANDARDS = {
-    "hit_rate": Standard(ODDS["hit_rate"], effect=0.7, is_aimed=True),
-    "index_rate": Standard(ODDS["index_rate"], effect=0.7, is_aimed=True),
-    "yield": Standard(ODDS["yield"], effect=0.7, is_aimed=True),
+    "hit_rate": Standard(ODDS["hit_rate"], effect=0.7, aim="moves"),
+    "index_rate": Standard(ODDS["index_rate"], effect=0.7, aim="moves"),
+    "yield": Standard(ODDS["yield"], effect=0.7, aim="moves"),
     "resolution": Standard(ODDS["resolution"], effect=0.15, higher_is_better=False),
 }
-YIELD_AFTER_A_FACTOR = Standard(YIELD_ODDS_AFTER_A_FACTOR, effect=0.7, is_aimed=True)
+YIELD_AFTER_A_FACTOR = Standard(YIELD_ODDS_AFTER_A_FACTOR, effect=0.7, aim="moves")
+# A wait that is shorter than the default gives a disturbed jet more chances to fake a change.
+HIT_RATE_AFTER_A_SHORT_WAIT = Standard(ODDS["hit_rate"], effect=0.7, aim="large moves")
 
 # Swapping a share of the crystals for any others moves their median by about this many spreads, times that share.
 MEDIAN_SHIFT = 1.25

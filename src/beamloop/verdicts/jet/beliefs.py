@@ -22,8 +22,12 @@ ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what
 ROUGHER = 1.6
 # That the jet turns rough and slow. One that turns rough and stays fast soon shows that, and needs no fear.
 ROUGH_FEAR = 0.28
-# A short wait has had its first chances of a false call by this time. So from then on that fear is this much larger.
-LATE_S, LATE_FACTOR = 3.2, 1.5
+# Most real changes are called soon after the wait, while a rough jet gets a new chance with each of its swings. So that
+# fear has doubled this long after the wait, and grows up to this factor.
+DOUBLED_FEAR_S, MOST_GROWTH = 5.0, 2.5
+# A large, slow wander may start afresh at any move, as when a scan begins again. For minutes it looks like drift, which
+# carries on through a move. So where no rough jet is feared, such wander is feared this much more than it is believed.
+RESTART_FEAR, LARGE_WANDER = 12.0, 0.14
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
 UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
@@ -88,27 +92,31 @@ class Prior(NamedTuple):
     habits: Floats = np.zeros(len(KIND_VARIANCES))
 
 
+def growth_of_fear(since_wait_s: float) -> float:
+    """The factor on the fear of a slow wander, this long after the end of the verdict's wait."""
+    return min(1 + (max(since_wait_s, 0.0) / DOUBLED_FEAR_S) ** 2, MOST_GROWTH)
+
+
 def priors(
-    memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool, is_late: bool = False
+    memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool, growth: float = 1.0
 ) -> list[Prior]:
     """For the three metrics, from the beliefs about their wander that the epoch before has left."""
     jet = JET.with_new_drift(memory.belief, min(memory.seconds, LONGEST_STAY_S) / NEW_DRIFT_S)
-    return _priors(
-        may_upset,
-        is_late,
-        *(belief.tobytes() for belief in (memory.habits * may_upset, jet, index_rate, resolution)),
-    )
+    beliefs = memory.habits * may_upset, jet, index_rate, resolution
+    hits, *crystals = _priors(may_upset, *(belief.tobytes() for belief in beliefs))
+    return [hits._replace(feared=hits.expected + growth * (hits.feared - hits.expected)), *crystals]
 
 
 @lru_cache(maxsize=8)
-def _priors(may_upset: bool, is_late: bool, *packed: bytes) -> list[Prior]:
+def _priors(may_upset: bool, *packed: bytes) -> list[Prior]:
     habits, jet, *crystals = map(np.frombuffer, packed)
     kinds = (
         np.where(KIND_VARIANCES, UPSET_WEIGHT if may_upset else STRAY_UPSET_WEIGHT, 1.0)[:, None]
         + habits[:, None]
     )
     rough, slow = ((chances.T @ jet.reshape(len(chances), -1)).ravel() for chances in (_TO_ROUGH, _TO_SLOW))
-    unchanged, fear = JET.after_move(jet), may_upset * ROUGH_FEAR * slow
+    unchanged = JET.after_move(jet)
+    fear = ROUGH_FEAR * slow if may_upset else RESTART_FEAR * unchanged * _IS_LARGE_AND_SLOW
     for_intervals = np.where(HEIGHTS[0] ** 2 < KIND_VARIANCES, LARGE_UPSET_WEIGHT + habits, np.inf)[
         :, None
     ].clip(max=kinds)
@@ -116,7 +124,7 @@ def _priors(may_upset: bool, is_late: bool, *packed: bytes) -> list[Prior]:
     found = [
         Prior(
             expected,
-            unchanged + fear * LATE_FACTOR**is_late,
+            unchanged + fear,
             Beliefs(kinds * expected, for_intervals * (unchanged + rough)),
             habits,
         )
@@ -135,6 +143,7 @@ def _chances(weights: Floats) -> Floats:
     return np.asarray(weights / weights.sum(axis=1, keepdims=True))
 
 
+_IS_LARGE_AND_SLOW = (JET.size >= LARGE_WANDER) & (JET.time_s >= SLOW_WANDER_S)
 # From each size and time of wander (a row) to each (a column).
 _SIZE, _TIME_S = (each[:: len(JET.drifts)] for each in (JET.size, JET.time_s))
 _ROUGH = _near(_SIZE, np.maximum(ROUGHER * _SIZE, ROUGH_SIZE), 0.16)

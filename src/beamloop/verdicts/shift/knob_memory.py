@@ -39,7 +39,7 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 EXCESS_RETURNS = 0.75
 # Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
 # knob that cannot touch the jet, and less of one whose declared wait may be far too short.
-RARE_RETURNS, RARE_WITHOUT_TOUCH, RARE_IF_DECLARED = 0.1, 0.003, 0.18
+RARE_RETURNS, RARE_WITHOUT_TOUCH, RARE_IF_DECLARED = 0.1, 0.01, 0.18
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
