@@ -7,7 +7,7 @@ from tests.verdicts.test_drift import go_on, level
 
 
 def stays(*rows):
-    """Each row is a position of the knob, a hit rate and a length in seconds. Returns the review and the last verdict."""
+    """Each row is a position of the knob, a hit rate and seconds. Returns the review and the last verdict."""
     review = calm_review()
     for number, (position, share, seconds) in enumerate(rows):
         hand = Hand(review, number, number * 10_000_000, setting={"jet_um": position})
