@@ -13,6 +13,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [What only real machines showed](real-machines.md)
 - [The surge at full size, on sixteen edge machines](the-surge-at-full-size.md)
 - [Where the time goes in the surge, on 16 edge machines and 400 workers](where-the-time-goes.md)
+- [Release 0.7.0 on many machines: power losses, the surge and 35.7 kHz](release-0.7.0-at-scale.md)
 
 ## Reducing frames
 

@@ -472,7 +472,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N2276 | 3 | open |
 | N2277 | 3 | open |
 | [N2300](N2300-a-lack-of-cores-passes-for-a-full-network.md) | 3 | fixed |
-| [N2320](N2320-the-archive-still-falls-behind.md) | S | open |
+| [N2320](N2320-the-archive-still-falls-behind.md) | S | fixed |
 | [N2321](N2321-narrow-networks-still-delay-rows.md) | 2 | open |
 | [N2340](N2340-a-stale-correction-hides-weak-spots.md) | 2 | fixed |
 | [N2341](N2341-the-tracker-stops-measuring.md) | 3 | fixed |
@@ -500,3 +500,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2660](N2660-moving-beside-a-late-stop.md) | 3 | fixed |
 | [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
 | [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
+| [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |

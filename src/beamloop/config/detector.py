@@ -53,9 +53,9 @@ class DetectorConfig(Section, frozen=True):
     resend_window_s: Positive = 5.0
     """How long a lane keeps the raw pixels of a frame that is not saved yet. It keeps the frame's record for 60 s."""
     stream_delay_s: Positive | None = None
-    """For a DECTRIS stream whose frames cannot be dated: the longest time from the start of an exposure until it
-    reaches the gateway. With it, such a stream gives fresh results. It is off because the gateway then ignores all
-    dates, and can overlook a backlog. Set it only if the dates are absent or wrong (journal/detector-clock.md)."""
+    """The longest time from the start of an exposure until its frame reaches the gateway. The JUNGFRAU gateway needs
+    it, as does a source that does not date its frames. Set it for a DECTRIS stream only if its dates are absent or
+    wrong, because the gateway then ignores all dates and can overlook a backlog (journal/detector-clock.md)."""
     polarisation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
     """For merging and export: the share of the beam whose electric field lies along the geometry's x axis. 1 is
     horizontal, 0 is vertical, and 0.5 is unpolarised."""

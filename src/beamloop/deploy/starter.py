@@ -21,7 +21,7 @@ LOOPBACK = "127.0.0.1"
 FIRST_PORT = 7400
 
 _HEAD = """\
-# One file for both sites. Copy this folder to every machine as `beamloop init` said, and run `beamloop up` there.
+# This file describes the whole cluster. Each machine needs a copy, and runs `beamloop up` on it.
 # Paths are relative to this file. `beamloop reference cluster-file` lists every key.
 credentials = "credentials"
 data = "data"
@@ -36,7 +36,8 @@ rate_hz = {rate_hz}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
-{standby}# counter_lag_s = 0.25    # How old its count may be, one exposure included. Each verdict waits this long.
+{standby}# motors = "HOST:PORT"    # Where it answers for the knobs. `gateway --source` needs another port than the counter's.
+# counter_lag_s = 0.25    # How old its count may be, one exposure included. Each verdict waits this long.
 
 # A knob that a scientist may steer. docs/how-to/instrument.md has the choices.
 # [instrument.knobs.distance_mm]
@@ -47,6 +48,7 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 # limits = [-200.0, 200.0]
 # kind = "jet"            # Verdicts wait for an upset to pass. `beamloop commission jet_um` measures how long.
 # lag_s = 0               # From the end of a move until the beam sees it. `dilution` and `sample` need this.
+# alignment = true        # Frames from all its positions form one data set. Knobs with other names need this.
 
 [store]
 kind = {store}
