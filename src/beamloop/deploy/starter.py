@@ -36,7 +36,7 @@ rate_hz = {rate_hz}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
-{standby}# motors = "HOST:PORT"    # Where it answers for the knobs. `gateway --source` needs another port than the counter's.
+{standby}# motors = "HOST:PORT"    # Where it answers for the knobs. `gateway --source` needs a second port.
 # counter_lag_s = 0.25    # How old its count may be, one exposure included. Each verdict waits this long.
 
 # A knob that a scientist may steer. docs/how-to/instrument.md has the choices.
