@@ -501,3 +501,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
 | [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
 | [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
+| [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 3 | open |
