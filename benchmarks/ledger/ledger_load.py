@@ -31,9 +31,18 @@ from beamloop.edge.lane import Lane
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import FRAME_INFO
 from beamloop.net.access import host_in
-from beamloop.net.calls import keep_trying, session
-from beamloop.refine.protocol import OfferSlots, Work, WorkCredit, WorkDone
-from benchmarks.ledger.ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until, wipe
+from beamloop.net.calls import keep_trying
+from benchmarks.ledger.ledger_rig import (
+    Truth,
+    Watcher,
+    cpu_s,
+    helpers,
+    make_cluster,
+    memory_mb,
+    stand_in_broker,
+    until,
+    wipe,
+)
 from benchmarks.ledger.live_logs import serve_live_logs
 
 BLOCK_FRAMES = 8
@@ -71,27 +80,6 @@ async def edges_and_lanes(cluster, options, share, began):
             info = np.zeros(BLOCK_FRAMES, FRAME_INFO)
             info["frame"] = block * BLOCK_FRAMES + np.arange(BLOCK_FRAMES)
             lanes[lane_of[block]].offer(1, info, pixels)
-
-
-async def broker(cluster, ledger, truth, brokers):
-    def answer(frames):
-        records = truth.outcomes(np.array(frames))
-        connection.send(WorkDone(1, [0.01] * len(frames)), records.rows, records.details)
-
-    async def offer():
-        while True:
-            connection.send(WorkCredit(1000 // brokers, 0.01, 8000 // brokers, 1 << 26, 0.0))
-            await asyncio.sleep(0.1)
-
-    host = host_in(cluster, "broker")
-    async with (
-        session(host, ledger.address, OfferSlots("broker")) as connection,
-        asyncio.TaskGroup() as tasks,
-    ):
-        tasks.create_task(offer())
-        while True:
-            if isinstance(work := (await connection.receive()).message, Work):
-                asyncio.get_running_loop().call_later(0.05, answer, work.frames)
 
 
 async def chart(store, options, began, epochs):
@@ -150,7 +138,7 @@ async def measure(folder, cluster, options, began, store_pid):
             began.value = time.monotonic() + 0.5
             work = [chart(store, options, began, epochs), watcher.run(store, note)]
             for node in cluster.nodes("ledger") * options.brokers:
-                work.append(keep_trying(partial(broker, cluster, node, truth, options.brokers)))
+                work.append(keep_trying(partial(stand_in_broker, cluster, node, truth, options.brokers)))
             tasks = [*map(asyncio.create_task, work)]
             await asyncio.sleep(0.5)
             if options.wipe_gap_s:

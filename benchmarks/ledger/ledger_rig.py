@@ -1,4 +1,4 @@
-"""What the two ledger benchmarks share: a real store and ledger, and made-up records whose truth is known."""
+"""What the ledger benchmarks share: a real store and ledger, and made-up records whose truth is known."""
 
 import asyncio
 import math
@@ -23,6 +23,8 @@ from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.ledger.publishing.published import PREFIX, Published
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, Kind, Reason, Records, RowFlag, Status
 from beamloop.net.access import folder_of, host_in
+from beamloop.net.calls import session
+from beamloop.refine.protocol import OfferSlots, Work, WorkCredit, WorkDone
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 
@@ -122,6 +124,29 @@ class Watcher(Published):
 
     def is_final(self, epoch):
         return epoch in self.results and self.results[epoch].state == "final"
+
+
+async def stand_in_broker(cluster, ledger, truth, brokers):
+    """It has its share of 1,000 slots, and answers each hit after 50 ms."""
+
+    def answer(frames):
+        records = truth.outcomes(np.array(frames))
+        connection.send(WorkDone(1, [0.01] * len(frames)), records.rows, records.details)
+
+    async def offer():
+        while True:
+            connection.send(WorkCredit(1000 // brokers, 0.01, 8000 // brokers, 1 << 26, 0.0))
+            await asyncio.sleep(0.1)
+
+    host = host_in(cluster, "broker")
+    async with (
+        session(host, ledger.address, OfferSlots("broker")) as connection,
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(offer())
+        while True:
+            if isinstance(work := (await connection.receive()).message, Work):
+                asyncio.get_running_loop().call_later(0.05, answer, work.frames)
 
 
 async def until(condition, within_s=120):
