@@ -81,6 +81,14 @@ def test_a_packed_map_answers_as_the_same_epochs_in_a_list_do(seed):
     assert {gap for first in looks for gap in gaps_from(known.epochs, first, ())} == set(gaps_in(plain, ()))
 
 
+def test_one_packed_epoch_is_read_without_decoding_the_others_of_its_page(monkeypatch):
+    (store := random_history(0)).pack(kept=120)
+    known, decoded, decode = store.read_map(), [], EpochMap._decoded
+    monkeypatch.setattr(EpochMap, "_decoded", lambda own, line: decoded.append(line) or decode(own, line))
+    assert [known.epochs[number].number for number in (5, 199, 5, 640)] == [5, 199, 5, 640]
+    assert len(decoded) == 3
+
+
 def test_a_follower_hears_of_every_change_though_it_was_away_while_they_were_packed():
     store = random_history(0)
     epochs, follower = list(store.read_map().epochs), EpochMap()

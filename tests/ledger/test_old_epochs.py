@@ -21,6 +21,7 @@ from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.leading import result_saver
 from beamloop.ledger.publishing import result_log
 from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
+from beamloop.ledger.queries import old_epochs
 from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
 from beamloop.ledger.recovery import catch_up, checkpointer
 from beamloop.model.results import STALE_AFTER_S
@@ -117,6 +118,21 @@ def test_only_recent_epochs_stay_in_the_store_and_in_memory():
 
     gc.collect()
     before = sum(isinstance(each, EpochEntries) for each in gc.get_objects())
+    hutch.run(story)
+
+
+def test_a_slow_ledger_gives_old_results_in_several_answers(monkeypatch):
+    """All of them at once would take longer than the API waits."""
+    hutch, entries = Hutch(ledgers=1), result_log.ResultLog.entries
+    monkeypatch.setattr(old_epochs, "EPOCHS_AT_ONCE", 1)
+
+    async def story():
+        await grow_old(hutch)
+        await (feed := new_feed(hutch)).current()
+        monkeypatch.setattr(result_log.ResultLog, "entries", lambda log, n: work_for(0.1) or entries(log, n))
+        old = range(EPOCHS - RECENT)
+        assert dict(await feed.some(old)) == {number: hutch.seen.results[number] for number in old}
+
     hutch.run(story)
 
 

@@ -160,7 +160,7 @@ class EpochMap:
         self.rate_hz: float | None = None  # The stored one.
         self._own_rate_hz = rate_hz
         self._renumbered: dict[int, int] = {}
-        self.epochs = EpochList(self._decoded_page)
+        self.epochs = EpochList(self._decoded_from_page)
         self._revisions_by_page: dict[int, list[Revision]] = {}  # In the order in which they were made.
         self._known_revisions: set[str] = set()  # The names of their stored values.
         self.watermark: Watermark | None = None  # None until the detector has been armed.
@@ -285,12 +285,12 @@ class EpochMap:
             return epoch
         return replace(epoch, indexing=replace(epoch.indexing, indexer=self._inherited_indexer))
 
-    def _decoded_page(self, index: int, page: Page) -> list[Epoch]:
-        epochs = {epoch.number: epoch for epoch in map(self._decoded, unpacked_lines(page.lines))}
-        for revision in self._revisions_by_page.get(index, ()):
-            for number in revision.epochs:
-                epochs[number] = _revised(epochs[number], revision)
-        return list(epochs.values())
+    def _decoded_from_page(self, line: bytes) -> Epoch:
+        epoch = self._decoded(line)
+        for revision in self._revisions_by_page.get(epoch.number // EPOCHS_A_PAGE, ()):
+            if epoch.number in revision.epochs:
+                epoch = _revised(epoch, revision)
+        return epoch
 
     def _take_watermark(self, mark: Watermark, now: float | None) -> None:
         known = self.watermark

@@ -1,7 +1,7 @@
 """The list of an experiment's epochs, in which the old ones lie compressed. Pure.
 
 A closed epoch never changes, so the agent packs old ones into pages, which replace their own keys in the control store.
-A reader holds each page as it is stored, and decodes it only when it is asked for one of its epochs. So an old epoch
+A reader holds each page as it is stored, and unpacks it only when it is asked for one of its epochs. So an old epoch
 costs about 40 bytes, in the store and in each reader, and nobody's start or takeover decodes one.
 journal/packed-history.md compares this with dropping them from the store.
 """
@@ -78,13 +78,15 @@ class _ByNumber(Sequence[Epoch]):
 class EpochList(_ByNumber):
     """`epochs[n].number == n`. Going through all of them takes seconds in a long experiment."""
 
-    def __init__(self, decode_page: Callable[[int, Page], list[Epoch]]) -> None:
+    def __init__(self, decode: Callable[[bytes], Epoch]) -> None:
+        """`decode` gives the epoch of one line of a page."""
         self.pages: list[Page] = []
         self.recent: list[Epoch] = []  # Those after the pages.
         self.out_of_turn: dict[int, Place] = {}  # By number.
-        self._decode_page = decode_page
+        self._decode = decode
         self._most_decoded: float = DECODED_PAGES
-        self._decoded = OrderedDict[int, list[Epoch]]()
+        # By page. A line is decoded only when its epoch is asked for, since that takes longer than unpacking it.
+        self._decoded = OrderedDict[int, list[Epoch | bytes]]()
 
     @property
     def packed(self) -> int:
@@ -124,7 +126,7 @@ class EpochList(_ByNumber):
         """Decodes one page at each step, and keeps them all until `release`. Going through the epochs is then quick."""
         self._most_decoded = math.inf
         for page in range(len(self.pages)):
-            if page not in self._decoded:
+            if page not in self._decoded or bytes in map(type, self._decoded[page]):
                 self._epochs_of(page)
                 yield
 
@@ -182,11 +184,19 @@ class EpochList(_ByNumber):
     def _at(self, index: int) -> Epoch:
         if index >= self.packed:
             return self.recent[index - self.packed]
-        return self._epochs_of(index // EPOCHS_A_PAGE)[index % EPOCHS_A_PAGE]
+        lines, place = self._lines_of(index // EPOCHS_A_PAGE), index % EPOCHS_A_PAGE
+        if isinstance(epoch := lines[place], bytes):
+            epoch = lines[place] = self._decode(epoch)
+        return epoch
 
     def _epochs_of(self, page: int) -> list[Epoch]:
+        lines = self._lines_of(page)
+        lines[:] = epochs = [self._decode(line) if isinstance(line, bytes) else line for line in lines]
+        return epochs
+
+    def _lines_of(self, page: int) -> list[Epoch | bytes]:
         if page not in self._decoded:
-            self._decoded[page] = self._decode_page(page, self.pages[page])
+            self._decoded[page] = [*unpacked_lines(self.pages[page].lines)]
             if len(self._decoded) > self._most_decoded:
                 self._decoded.popitem(last=False)
         self._decoded.move_to_end(page)

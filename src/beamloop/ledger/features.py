@@ -52,7 +52,7 @@ class Features:
         live = LiveFrames(host, cluster, ledger_state, self.glimpses.last_second)
         ledger_state.listeners += [self.glimpses.note, live.note]
         QueryServer(ledger_state, edge_log, active).register(viewers, trials)
-        answer_on_old_epochs(viewers, ledger_state.result_log, active)
+        answer_on_old_epochs(host, viewers, ledger_state.result_log, active)
         self.glimpses.register(viewers)
         live.register(viewers)
         self._completeness.register(viewers, centre)

@@ -14,12 +14,15 @@ from beamloop.ledger.queries.messages import (
     TrialEpochsQuery,
 )
 from beamloop.ledger.queries.spare_time import SpareTime
+from beamloop.net.host import Host
 
 MOST_EPOCHS, MOST_BYTES = 400, 1 << 20  # In one answer, unless its first epoch alone is larger.
-EPOCHS_AT_ONCE = 20  # About two milliseconds.
+EPOCHS_AT_ONCE = 20  # A few milliseconds.
+# A busy ledger then sends what it has. The API would otherwise give up, and ask for the same epochs again.
+ANSWER_AFTER_S = 0.25
 
 
-def answer_on_old_epochs(viewers: SpareTime, old: ResultLog, active: Callable[[], bool]) -> None:
+def answer_on_old_epochs(host: Host, viewers: SpareTime, old: ResultLog, active: Callable[[], bool]) -> None:
     """Only the active ledger is sure to have read every record of old results."""
 
     def require_active() -> None:
@@ -28,8 +31,11 @@ def answer_on_old_epochs(viewers: SpareTime, old: ResultLog, active: Callable[[]
 
     async def results(query: OldResultsQuery, _: memoryview) -> OldResultsAnswer:
         entries, size_bytes, count = Entries(), 0, 0
+        answer_at = host.now() + ANSWER_AFTER_S
         while count < min(len(query.epochs), MOST_EPOCHS) and size_bytes < MOST_BYTES:
             if count % EPOCHS_AT_ONCE == 0:
+                if count and host.now() >= answer_at:
+                    break
                 await asyncio.sleep(0)
                 require_active()
             entries |= (found := old.entries(query.epochs[count]))
