@@ -6,6 +6,7 @@ The frames of those epochs are in no log.
 """
 
 import re
+from collections import Counter
 from contextlib import closing
 
 import msgspec
@@ -129,15 +130,16 @@ class History:
 
     def _other_rows(self, result_rows):
         """The blocks of paged columns, the few small tables, and the sets and columns."""
-        sizes, blocks = {}, self._age // BLOCK_ROWS
+        sizes, blocks, totals = {}, self._age // BLOCK_ROWS, Counter()
         for table, rows in self._rows.items():
             if table.startswith("blocks of"):
                 originals = (original_of(index * BLOCK_ROWS) // BLOCK_ROWS for index in range(blocks))
                 for index, original in enumerate(originals):
                     if original in rows:
-                        yield sealed(table, index, self._read(table, original))
-            elif _SMALL.search(table) and table in self._mappings:
-                yield from (sealed(table, key, self._read(table, key)) for key in rows)
+                        yield sealed(table, index, block := self._read(table, original))
+                        if table.startswith("blocks of total of"):
+                            parts = np.frombuffer(decode(block), np.int64)
+                            totals[table.replace("blocks of", "column")] += parts.sum()
         for name, (row_bytes, size) in self._header.sizes.items():
             data = b"".join(self._read(name, key) for key in range(-(-size // CHUNK_BYTES)))
             first, period, count = FIRST, PERIOD, self._age
@@ -149,6 +151,10 @@ class History:
                 data = np.array([(1, self._agent.first_frame(n)) for n in range(count)], _PLACE).tobytes()
             elif name.startswith("column end of the old"):
                 data = np.int64(self._age).tobytes()
+            elif name.startswith("column unfilled rows of"):
+                data = np.array([self._age, 0], np.int32).tobytes()
+            elif name.startswith("column total of"):
+                data = np.int64(totals[name]).tobytes()
             elif name.endswith("counters"):
                 data = np.array(
                     [(np.frombuffer(data, _COUNTERS, 1)["changes"][0], count, 0)], _COUNTERS

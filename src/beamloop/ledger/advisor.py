@@ -11,6 +11,7 @@ import dataclasses
 import logging
 import math
 from collections.abc import Awaitable, Callable, Iterator
+from itertools import islice
 from typing import NamedTuple, NoReturn
 
 import numpy as np
@@ -100,7 +101,7 @@ class Advisor:
         self._measured: dict[int, Advice] = {}  # By epoch.
         self._search: _Search | None = None
         self._paid_at = -math.inf  # When the budget will have made up for the CPU time used so far.
-        join.columns.of(_outline, _OUTLINE)  # From now on it is filled as the epochs go by.
+        join.columns.paged(_outline, _OUTLINE)  # From now on it is filled as the epochs go by.
 
     async def run(self, active: Callable[[], bool], give: Callable[[Advice], None]) -> NoReturn:
         while True:
@@ -130,9 +131,9 @@ class Advisor:
 
     def _before(self, advice: Advice) -> Iterator[Earlier]:
         """The steady epochs before its own that an offer can reach, newest first. None of them is read."""
-        rows = self._join.columns.of(_outline, _OUTLINE)[: advice.epoch]
-        numbers, wanted = np.flatnonzero(rows["basis"])[::-1][:MOST_LOOKED_BACK], _digest(advice.basis)
-        for number, (basis, refined, indexed) in zip(numbers.tolist(), rows[numbers].tolist(), strict=True):
+        rows = self._join.columns.paged(_outline, _OUTLINE).backwards_before(advice.epoch)
+        steady, wanted = ((number, row) for number, row in rows if row[0]), _digest(advice.basis)
+        for number, (basis, refined, indexed) in islice(steady, MOST_LOOKED_BACK):
             own = self._measured.get(number)
             own = own if own and _digest(own.basis) == basis else None
             yield Earlier(number, advice.basis if basis == wanted else "", own, refined, indexed)

@@ -169,7 +169,7 @@ class Ledger:
         self._high_water = high_water
         self._ledger_state = ledger_state = LedgerState(host, cluster, reader, epochs)
         high_water.old_value = ledger_state.result_log.old_value
-        ledger_state.join.columns.of(_conflicts)
+        ledger_state.join.columns.total(_conflicts)
         self._survey = LossRescan(host, cluster.nodes("edge"), ledger_state)
         self._keeper = Checkpointer(host, lending, ledger_state, high_water)
         review, hits = ledger_state.judge.hutch, StoredHits(ledger_state.join, edge_log)
@@ -340,7 +340,7 @@ class Ledger:
 
     def _health(self) -> Health:
         ledger_state, join = self._ledger_state, self._ledger_state.join
-        down, conflicts = ledger_state.following.down(), int(join.columns.of(_conflicts).sum())
+        down, conflicts = ledger_state.following.down(), join.columns.total(_conflicts)
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
             self._tenure.active and ledger_state.lanes.alarm(),

@@ -47,7 +47,7 @@ class _Bytes:
 
     def make_room(self, size: int) -> None:
         if size > len(self.data):
-            self.data = self.data + bytes(size + size // 16 - len(self.data))
+            self.data = self.data + bytes(size + size // 64 - len(self.data))
 
     def chunks(self) -> Iterator[tuple[int, memoryview]]:
         view = memoryview(self.data)
@@ -111,13 +111,6 @@ class Numbers(MutableSet[int]):
         """The lowest member above this number."""
         found = self._memory.data.find(1, max(number + 1, 0))
         return None if found < 0 else found
-
-    def absent_below(self, end: int) -> Iterator[int]:
-        """The numbers below this one that are no members, in rising order."""
-        self._memory.make_room(end)
-        number = -1
-        while (number := self._memory.data.find(0, number + 1, end)) >= 0:
-            yield number
 
     def mask(self, count: int) -> Table:
         """For each of the first so many epochs, whether it is a member. Writing to it changes the set."""
@@ -227,6 +220,15 @@ class PagedColumn:
         parts = (self.block(index)[places] for index, places in by_block(numbers))
         return np.concatenate([np.zeros(0, self._dtype), *parts])
 
+    def __getitem__(self, number: int) -> Any:
+        return self.block(number // BLOCK_ROWS)[number % BLOCK_ROWS]
+
+    def backwards_before(self, end: int) -> Iterator[tuple[int, Any]]:
+        """Each earlier epoch's number and row, the newest first. It reads only as far as the caller goes."""
+        for first in reversed(range(0, end, BLOCK_ROWS)):
+            rows = self.block(first // BLOCK_ROWS)[: end - first].tolist()
+            yield from reversed(list(enumerate(rows, first)))
+
     def __setitem__(self, number: int, row: Any) -> None:
         index, place = divmod(number, BLOCK_ROWS)
         (block := self.block(index).copy())[place] = row
@@ -267,11 +269,13 @@ class EpochStore:
     def numbers(self, name: str) -> Numbers:
         return Numbers(self._memories.setdefault(f"set {name}", _Bytes()))
 
-    def numbers_named(self, prefix: str) -> list[Numbers]:
-        """The sets whose names begin so, also those that only an earlier process has used."""
-        return [
-            Numbers(memory) for name, memory in self._memories.items() if name.startswith(f"set {prefix}")
-        ]
+    def columns_named(self, prefix: str, dtype: DTypeLike) -> dict[str, Column]:
+        """The columns whose names begin so, also those that only an earlier process has used."""
+        return {
+            name.removeprefix("column "): Column(memory, dtype)
+            for name, memory in self._memories.items()
+            if name.startswith(f"column {prefix}")
+        }
 
     def column(self, name: str, dtype: DTypeLike) -> Column:
         return Column(self._memory(f"column {name}", np.dtype(dtype).itemsize), dtype)

@@ -41,7 +41,7 @@ class AllEpochs(Sequence[EpochEntries]):
         self._stored = store.mapping("entries", _Stored, cached=0)
         self._old = store.numbers("old epochs")
         self._places = store.column("places", _PLACE)
-        self._by_place = array("q")  # The numbers, in the order of their frames.
+        self._by_place = array("i")  # The numbers, in the order of their frames.
         self._cached = OrderedDict[int, EpochEntries]()
         self._in_use: dict[int, weakref.ref[EpochEntries]] = {}  # The old ones that somebody may still hold.
 
@@ -121,7 +121,7 @@ class AllEpochs(Sequence[EpochEntries]):
     def restore(self) -> None:
         """Load the recent epochs of a store that has just been opened."""
         places = self._places.rows(count := len(self._stored))
-        self._by_place = array("q", np.lexsort((places["first_frame"], places["run"])).tobytes())
+        self._by_place = array("i", np.lexsort((places["first_frame"], places["run"])).astype("i").tobytes())
         self.recent |= {
             number: self._load(number) for number in np.flatnonzero(~self._old.mask(count)).tolist()
         }

@@ -13,7 +13,6 @@ from bisect import bisect_right
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from functools import partial
-from itertools import accumulate
 
 import numpy as np
 
@@ -40,7 +39,7 @@ from beamloop.ledger.recovery.held_results import shortfall_of
 from beamloop.ledger.recovery.stale_windows import StaleWindows
 from beamloop.ledger.recovery.superseded import Superseded, count_version
 from beamloop.ledger.upkeep.loss_rescan import of_kind
-from beamloop.model.records import FRAME_KINDS, Kind
+from beamloop.model.records import FRAME_KINDS, Kind, Table
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
@@ -85,8 +84,8 @@ class CatchUp:
         self._high_water = high_water
         # A batch seldom holds frames that are more than this older than those of the batch before it.
         self._disorder_s = cluster.detector.resend_window_s + 1.0
-        self._position = _Positions([], [], 1.0)
-        ledger_state.join.columns.of(_length)
+        self._position = _NO_POSITIONS
+        ledger_state.join.columns.paged(_length)
         self._read_from = math.inf  # The stored frames from here on are counted, but see `_is_counted`.
         self._read_to = -math.inf  # And all before this one.
         self._news: StaleWindows | None = None  # If it is known what the store's results held at the start.
@@ -189,6 +188,7 @@ class CatchUp:
             self._ledger_state.fold()
             await asyncio.sleep(LOOK_EVERY_S / 5)
         self._join.unread = self._ledger_state.on_take = self._ledger_state.on_fold = None
+        self._position = _NO_POSITIONS
         log.info("read the stored batches in %.0f s", self._host.now() - began)
 
     def covers_forgotten(self, stored: Progress | None) -> bool:
@@ -399,25 +399,29 @@ def _length(epoch_entries: EpochEntries) -> int:
 class _Positions:
     """Lays the runs end to end, as the map had them at the start. A leap of the counter takes no time."""
 
-    def __init__(self, firsts: list[tuple[int, int]], lengths: list[int], rate_hz: float) -> None:
+    def __init__(self, firsts: Table, lengths: Table, rate_hz: float) -> None:
+        """Each epoch's run and first frame, and its length, in the order of their frames."""
         self._firsts, self._rate_hz = firsts, rate_hz
-        self._starts = [*accumulate(lengths[:-1], initial=0), math.inf]
+        self._starts = np.concatenate([[0], np.cumsum(lengths[:-1]), [math.inf]])
 
     @classmethod
     def of_epochs(cls, join: EpochJoin) -> "_Positions":
         epochs, numbers = join.entries_by_epoch, np.array(join.entries_by_epoch.numbers_by_place)
         join.columns.outdate(epochs.recent)
-        return cls(
-            epochs.places[numbers].tolist(), join.columns.of(_length)[numbers].tolist(), join.grid.rate_hz
-        )
+        lengths = join.columns.paged(_length).take(np.arange(len(epochs)))
+        return cls(epochs.places[numbers], lengths[numbers], join.grid.rate_hz)
 
     def of(self, run: int, frame: int) -> float:
         """In seconds."""
-        if (index := bisect_right(self._firsts, (run, frame)) - 1) < 0:
+        if (index := bisect_right(range(len(self._firsts)), (run, frame), key=self._firsts.item) - 1) < 0:
             return 0.0
-        within = frame - self._firsts[index][1] if run == self._firsts[index][0] else math.inf
-        return min(self._starts[index] + within, self._starts[index + 1]) / self._rate_hz
+        its_run, first = self._firsts.item(index)
+        within = frame - first if run == its_run else math.inf
+        return float(min(self._starts[index] + within, self._starts[index + 1])) / self._rate_hz
 
     def span_of(self, epoch_entries: EpochEntries) -> tuple[float, float]:
         run, first = epoch_entries.epoch.run, epoch_entries.epoch.first_frame
         return self.of(run, first), self.of(run, first + epoch_entries.captured)
+
+
+_NO_POSITIONS = _Positions(np.zeros(0), np.zeros(0), 1.0)

@@ -46,7 +46,7 @@ PAGES_A_LOAD = 16
 SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
 
 EPOCHS_PUT_AWAY_AT_ONCE = 5  # A few milliseconds.
-FORMAT = 6  # Raise it when anything in the epoch store changes its meaning. The logs are then read again.
+FORMAT = 7  # Raise it when anything in the epoch store changes its meaning. The logs are then read again.
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -190,7 +190,7 @@ class Checkpointer:
         for number in sorted(changed):
             ledger_state.join.entries_by_epoch.save(number, stored.bounds.get(number, []))
             ledger_state.judge.save(number)
-        frames = int(ledger_state.join.columns.of(_included).sum())
+        frames = ledger_state.join.columns.total(_included)
         ledger_state.join.columns.fill()
         self._manifest[0] = _Manifest(progress, frames)
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)

@@ -37,6 +37,10 @@ def frames_lost(epoch_entries: EpochEntries) -> int:
     return int(epoch_entries.marked(Mark.LOST).sum())
 
 
+def has_lost_frames(epoch_entries: EpochEntries) -> bool:
+    return frames_lost(epoch_entries) > 0
+
+
 def _has_lost_pixels(epoch_entries: EpochEntries) -> bool:
     return epoch_entries.totals["without_pixels"] > epoch_entries.totals["rows_alone"]
 
@@ -48,14 +52,15 @@ class LossRescan:
         self._host = host
         self._nodes = nodes
         self._ledger_state = ledger_state
-        ledger_state.join.columns.of(frames_lost)
+        ledger_state.join.columns.total(frames_lost)
+        ledger_state.join.columns.of(has_lost_frames, bool)
         ledger_state.join.columns.of(_has_lost_pixels, bool)
 
     async def find_duplicates(self, skipped: BatchSet) -> None:
         """Count again every other batch that has a record of a lost frame."""
         ledger_state, duplicates = self._ledger_state, BatchSet()
         lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
-        for epoch in np.flatnonzero(ledger_state.join.columns.of(frames_lost)).tolist():
+        for epoch in np.flatnonzero(ledger_state.join.columns.of(has_lost_frames, bool)).tolist():
             epoch_entries = ledger_state.join.entries_by_epoch[epoch]
             for number in [
                 epoch_entries.windows[place]

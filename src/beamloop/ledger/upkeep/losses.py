@@ -19,7 +19,7 @@ import numpy as np
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.rules import are_candidates
 from beamloop.ledger.ledger_state import LedgerState
-from beamloop.ledger.upkeep.loss_rescan import LossRescan, frames_lost, of_kind, stored_in
+from beamloop.ledger.upkeep.loss_rescan import LossRescan, frames_lost, has_lost_frames, of_kind, stored_in
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
 from beamloop.storage.batchset import BatchSet
@@ -47,7 +47,7 @@ async def watch_for_losses(ledger_state: LedgerState, edge_log: LogClient, surve
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
         # Before the holdings, so that a frame that is found again after them brings on another survey.
-        lost_now = int(ledger_state.join.columns.of(frames_lost).sum()) if reports.lost else 0
+        lost_now = ledger_state.join.columns.total(frames_lost) if reports.lost else 0
         holdings = await ask_edge_nodes()
         if not all(holdings):
             suspects = BatchSet()
@@ -100,7 +100,9 @@ async def _mark_all(ledger_state: LedgerState, batches: BatchSet) -> None:
 async def _fail_superseded(ledger_state: LedgerState) -> None:
     """A lost hit cannot be indexed again, so it fails under its epoch's new version."""
     join = ledger_state.join
-    for epoch in np.flatnonzero(join.columns.of(frames_lost)).tolist() if ledger_state.reports.lost else ():
+    if not ledger_state.reports.lost:
+        return
+    for epoch in np.flatnonzero(join.columns.of(has_lost_frames, bool)).tolist():
         if not (epoch_entries := join.entries_by_epoch[epoch]).epoch.superseded:
             continue
         for place in [] if epoch_entries.final else np.flatnonzero(epoch_entries.marked(Mark.LOST)).tolist():
