@@ -11,7 +11,7 @@ def simulate(
     seeds: Annotated[
         int, typer.Option(min=1, help="How many seeds. With one, its log and report are shown.")
     ] = 1,
-    jobs: Annotated[int, typer.Option(min=1, help="Processes.")] = len(os.sched_getaffinity(0)),
+    jobs: Annotated[int | None, typer.Option(min=1, help="Processes. By default, one for each core.")] = None,
 ) -> None:
     """Run the whole cluster under virtual time, with faults drawn from each seed, and check every promise."""
     from multiprocessing import Pool
@@ -24,7 +24,7 @@ def simulate(
     if seeds == 1:
         raise typer.Exit(0 if explain_seed(first) else 1)
     failed = 0
-    with Pool(jobs) as pool:
+    with Pool(jobs or len(os.sched_getaffinity(0))) as pool:
         outcomes = pool.imap_unordered(failures_of, range(first, first + seeds))
         for seed, failures in track(outcomes, "Seeds", seeds, console=Console(stderr=True), transient=True):
             if failures:
