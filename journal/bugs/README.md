@@ -484,7 +484,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2542](N2542-swelling-upsets-were-learnt-as-a-rough-jet.md) | 2 | fixed |
 | [N2543](N2543-commissioning-missed-upsets-of-indexing.md) | 2 | fixed |
 | [N2544](N2544-a-poor-setting-led-after-a-trial.md) | 3 | fixed |
-| [N2545](N2545-arming-just-after-a-move.md) | 3 | open |
+| [N2545](N2545-arming-just-after-a-move.md) | 3 | fixed |
 | [N2546](N2546-a-declaration-that-is-far-too-short.md) | 2 | open |
 | [N2547](N2547-false-verdicts-in-a-failover.md) | 2 | open |
 | [N2560](N2560-a-dead-machine-held-up-the-next-acquisition.md) | 2 | fixed |

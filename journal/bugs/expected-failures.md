@@ -85,7 +85,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [5.1](5.1-upset-jet-gets-false-verdicts.md) | `verdicts/open_limits::a_shift_whose_jet_has_been_rough_and_slow_waits_longer` |
 | [N675](N675-a-random-loss-hides-a-change.md) | `verdicts/open_limits::a_random_loss_that_begins_or_ends_at_the_move_leaves_a_twofold_change_visible` |
 | [N675](N675-a-random-loss-hides-a-change.md) | `verdicts/open_limits::slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible` |
-| [N2545](N2545-arming-just-after-a-move.md) | `verdicts/open_limits::a_move_is_judged_although_the_detector_is_armed_anew_just_after_it` |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | `verdicts/ordinary_changes::changes_of_a_calm_jet_are_called_once_ten_moves_have_been_calm` |
 | [N666](N666-the-table-of-false-verdicts-was-old.md) | `verdicts/published_figures::the_share_of_false_verdicts_rests_on_a_thousand_moves_of_each_jet` |
 | [N651](N651-trials-trust-a-declared-0.md) | `verdicts/quick_trials::an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change` |
