@@ -502,3 +502,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
 | [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
 | [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 3 | open |
+| [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | open |
