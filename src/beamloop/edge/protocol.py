@@ -1,4 +1,8 @@
-"""What a lane and an edge node say to each other, on the node's second port. docs/how-to/sender.md describes it."""
+"""What a lane and an edge node say to each other, on the node's second port.
+
+That is the port after the node's address. A node closes the connection of a lane that ignores `credit_bytes`. In
+`tags`, 255 means no tag. Of `members`, only those at stage 2 take frames.
+"""
 
 import math
 from enum import IntEnum
