@@ -6,8 +6,10 @@ from unittest.mock import patch
 
 import pytest
 
+from beamloop.edge import node
 from beamloop.edge.credit import Account, Credits
 from beamloop.storage.capacity import Capacity, Limit
+from beamloop.storage.second_copies import SecondCopies
 from tests.edge.overload import Overload
 
 CORES = 3
@@ -78,3 +80,16 @@ def test_threads_that_wait_for_a_senders_function_are_not_counted_as_busy_cores(
     assert not WaitingFunctions(
         "lanes", lambda _: 100, 6, block_frames=64, threads=CORES, window_s=1.0
     ).lost.any()
+
+
+def test_a_node_saves_less_often_while_a_lane_on_its_machine_is_behind():
+    def saves_and_frames(crowded_periods):
+        with (
+            patch.object(node, "CROWDED_PERIODS", crowded_periods),
+            patch.object(SecondCopies, "save", autospec=True, side_effect=SecondCopies.save) as save,
+        ):
+            run = Overload("lanes", lambda _: 0.6, 2, block_frames=16)
+        return save.call_count, run.saved_share(0, 3)
+
+    (saves, share), (eager_saves, eager_share) = map(saves_and_frames, [node.CROWDED_PERIODS, 1])
+    assert saves < eager_saves / 2 and share > 0.98 * eager_share

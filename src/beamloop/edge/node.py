@@ -68,9 +68,10 @@ from beamloop.storage.service import Storage
 log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
-# A save costs the event loop the same however small it is. So a loop that is busy for this share of the time waits for
-# another period, unless these bytes have come.
+# A save costs the event loop the same however small it is, and that loop runs ahead of the lanes on its machine.
+# Unless these bytes have come, it waits longer while it is busy for this share of the time, or such a lane is behind.
 BUSY_SHARE, WORTH_A_SAVE_BYTES = 0.25, 4 << 20
+BUSY_PERIODS, CROWDED_PERIODS = 2, 4
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
@@ -231,10 +232,14 @@ class Edge:
                         self._save_rows(batch, way) if way < _Way.RAW else self._save(batch, way)
                     )
                 del waiting, batch
-                await asyncio.sleep(BATCH_PERIOD_S)
-                waiting_bytes = sum(len(block.records.bulk) for _, block in self._waiting)
-                if self._credits.busy_share > BUSY_SHARE and waiting_bytes < WORTH_A_SAVE_BYTES:
-                    await asyncio.sleep(BATCH_PERIOD_S)
+                await self._until_worth_a_save()
+
+    async def _until_worth_a_save(self) -> None:
+        periods = BUSY_PERIODS if self._credits.busy_share > BUSY_SHARE else 1
+        for _ in range(CROWDED_PERIODS if self._credits.terms.crowded else periods):
+            await asyncio.sleep(BATCH_PERIOD_S)
+            if sum(block.raw_bytes for _, block in self._waiting) >= WORTH_A_SAVE_BYTES:
+                return
 
     async def return_late_forever(self) -> NoReturn:
         """Only this node has the rows of a raw block, so no lane could send them ahead."""
