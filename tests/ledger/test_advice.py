@@ -29,7 +29,7 @@ def with_analysis(monkeypatch, cpu_s=0.0):
         offer = Reindex(shift_mm=(0.0, 1.0, 0.0), basis=question.blank.basis)
         return Answer(replace(question.blank, offer=offer, warnings=("geometry: it is off.",)), None, cpu_s)
 
-    monkeypatch.setattr(features, "Background", lambda: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(features, "Background", lambda **_: nullcontext(SimpleNamespace(run=analyse)))
     monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
     return asked
 
@@ -80,7 +80,7 @@ def with_a_beam_that_jumps(monkeypatch, cpu_s=0.5):
             )
         return Answer(advice, None, cpu_s)
 
-    monkeypatch.setattr(features, "Background", lambda: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(features, "Background", lambda **_: nullcontext(SimpleNamespace(run=analyse)))
     monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
     return beam
 
@@ -140,7 +140,7 @@ def test_a_check_waits_for_enough_crystals_where_few_hits_index(monkeypatch):
         return Answer(replace(blank, indexed_after=blank.hits // 5, geometry=found), None, 0.0)
 
     monkeypatch.setattr(advisor, "FULL_SAMPLE", 40)
-    monkeypatch.setattr(features, "Background", lambda: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(features, "Background", lambda **_: nullcontext(SimpleNamespace(run=analyse)))
     monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
     Shift(2, lambda shift: shift.until(lambda _: checked_hits, within_s=200)).play()
     assert min(checked_hits) >= 16 * 5

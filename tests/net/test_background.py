@@ -2,6 +2,7 @@ import asyncio
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,18 @@ def test_calls_run_in_one_child_of_the_lowest_priority_which_is_replaced_after_a
             with pytest.raises(BackgroundFailed):
                 await background.run(int, "no number")
             assert await background.run(os.getpid) != first
+
+    asyncio.run(main())
+
+
+def test_a_call_that_idle_time_does_not_finish_starts_again_in_a_child_that_gets_a_share():
+    starves_if_idle = "__import__('time').sleep(600 * (__import__('os').nice(0) == 19)) or 'done'"
+
+    async def main():
+        async with Background(only_idle=True, patience_s=0.2) as background:
+            assert await background.run(eval, starves_if_idle) == "done"
+            await background.run(time.sleep, 0.3)
+            assert await background.run(os.sched_getscheduler, 0) == os.SCHED_OTHER
 
     asyncio.run(main())
 

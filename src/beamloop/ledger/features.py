@@ -26,6 +26,8 @@ from beamloop.net.host import Host
 from beamloop.storage.client import LogClient
 
 PREPARE_EVERY_S = 2.0
+# Advice takes only idle processor time, since lanes may share this machine, until one analysis has lasted so long.
+ADVICE_PATIENCE_S = 20.0
 
 
 class Features:
@@ -76,7 +78,7 @@ class Features:
             ledger_state.join.touch(advice.epoch)
 
         ledger_state.advice.is_expected = True
-        async with Background() as background:
+        async with Background(only_idle=True, patience_s=ADVICE_PATIENCE_S) as background:
             backlog, analyse = StoredHits(ledger_state.join, self._edge_log), partial(background.run, answer)
             await Advisor(self._host, ledger_state.join, backlog, analyse).run(self._active, give)
 

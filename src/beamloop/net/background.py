@@ -31,12 +31,13 @@ class _Child(Child):
 class Background:
     """Runs one call at a time. The child starts with the first, and stays, so that it imports its modules once.
 
-    With `only_idle` it takes no time from others, so a call may never end on a full machine. That suits work without
-    a budget of its own, such as pictures. It does not suit the centre, where a backlog may fill every core for hours.
+    With `only_idle` it takes no time from others, so a call may never end on a full machine. That suits the hutch,
+    which must keep up with the detector. It does not suit the centre, where a backlog may fill every core for hours.
+    Once such a call has lasted for `patience_s`, it starts again in a child that gets a share, as do all later calls.
     """
 
-    def __init__(self, *, only_idle: bool = False) -> None:
-        self._arguments = [_ONLY_IDLE] * only_idle
+    def __init__(self, *, only_idle: bool = False, patience_s: float | None = None) -> None:
+        self._arguments, self._patience_s = [_ONLY_IDLE] * only_idle, patience_s
         self._child: _Child | None = None
         self._turn = asyncio.Lock()
 
@@ -59,12 +60,21 @@ class Background:
         request = pickle.dumps((function, arguments))
         async with self._turn:
             try:
-                if self._child is None or not self._child.alive:
-                    self._child = await _Child.start(__name__, self._arguments)
-            except OSError as error:
-                raise BackgroundFailed(f"The background analysis cannot start: {error}") from error
-            answer: T = pickle.loads(await self._child.ask(0, request))
+                async with asyncio.timeout(self._patience_s):
+                    reply = await self._ask(request)
+            except TimeoutError:  # Without a privilege, no process can leave the idle priority.
+                self._child, self._arguments, self._patience_s = None, [], None
+                reply = await self._ask(request)
+            answer: T = pickle.loads(reply)
             return answer
+
+    async def _ask(self, request: bytes) -> bytes:
+        try:
+            if self._child is None or not self._child.alive:
+                self._child = await _Child.start(__name__, self._arguments)
+        except OSError as error:
+            raise BackgroundFailed(f"The background analysis cannot start: {error}") from error
+        return await self._child.ask(0, request)
 
 
 def _answer(requests: Iterator[Request], reply: Callable[[bytes], None]) -> None:
