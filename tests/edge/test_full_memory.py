@@ -91,3 +91,14 @@ def test_rows_without_pixels_say_all_else_that_whole_ones_do():
         whole.details, bare.details
     )
     assert whole.rows["pixel_bytes"][1] > 1000 and bare.rows["pixel_bytes"].tolist() == [0, 1]
+
+
+def test_a_lane_with_more_records_than_it_could_send_in_time_counts_frames_before_it_compresses_more(
+    monkeypatch,
+):
+    monkeypatch.setattr(overload, "HIT_BYTES", HIT_BYTES // 10)
+    monkeypatch.setattr(holdings, "RECORDS_KEPT_S", 10.0)
+    run = ShortOfBoth("disks", lambda _: 1 / 12, 10, block_frames=32, window_s=1.0)
+    assert np.isfinite(run.counted_s[7 * RATE_HZ :]).mean() > 0.9
+    assert run.saved_share(7, 15) > 0.9 / 12
+    assert (run.lost != np.isfinite(run.saved_s)).all()

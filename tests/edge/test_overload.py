@@ -2,11 +2,15 @@
 
 import asyncio
 import pickle
+from functools import partial
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from beamloop.control.reduction import NO_NEWS, Reducers
+from beamloop.edge import lane
+from beamloop.edge.reduce_block import quick_fingerprint
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.edge.sending.send_order import SendOrder
@@ -117,3 +121,31 @@ class SlowerThanDeclared(Overload):
 
 def test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared():
     assert (SlowerThanDeclared("lanes", lambda _: 1 / 5, 6, block_frames=8, window_s=1.0).ages_s() < 1).all()
+
+
+class SlowToHash(Overload):
+    """Each lane's clock shows that hashing a block takes `hash_s`."""
+
+    def __init__(self, hash_s):
+        self._hash_s, self.hashed_blocks, self._hashing_s = hash_s, 0, 0.0
+        with patch.object(lane, "quick_fingerprint", self._hash):
+            super().__init__("lanes", lambda t: 1 / 8 if t < 5 else 1, 5, block_frames=32, window_s=1.0)
+
+    def _hash(self, pixels, size_bytes):
+        self.hashed_blocks, self._hashing_s = self.hashed_blocks + 1, self._hash_s
+        return quick_fingerprint(pixels, size_bytes)
+
+    def _at_first_frame(self):
+        for it in self.lanes:
+            it._host.now = partial(self._once_later, it._host.now)
+
+    def _once_later(self, now):
+        later_s, self._hashing_s = self._hashing_s, 0.0
+        return now() + later_s
+
+
+def test_an_overloaded_lane_sheds_blocks_that_it_cannot_reach_only_if_hashing_them_takes_its_time():
+    quick, slow = SlowToHash(0.001), SlowToHash(0.02)
+    assert quick.hashed_blocks == len(quick.frames) / 32 and slow.hashed_blocks < 0.7 * quick.hashed_blocks
+    assert slow.saved_share(0, 5) >= 0.98 * quick.saved_share(0, 5)
+    assert (slow.lost != np.isfinite(slow.saved_s)).all()

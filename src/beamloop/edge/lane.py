@@ -54,6 +54,7 @@ from beamloop.model.values import Values, pack_values
 from beamloop.net.calls import expect, keep_trying, receive_within
 from beamloop.net.host import Connection, Host
 from beamloop.science.geometry.layout import possible_energies
+from beamloop.storage.rate_meter import RateMeter
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +62,7 @@ TICK_S = 0.025
 SILENCE_S = 2.0
 REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
 ALARMS_EVERY_S = 1.0
+HASHING_SHARE = 0.1  # Of the time. While hashing takes less, every block is kept, in case the lane speeds up.
 _NEVER_WAITED_FOR = 1 << 62  # As the news that a lane without threads has followed.
 SHED = "They came faster than frames could be saved, and newer ones went first."
 _DEADLY = (
@@ -131,7 +133,7 @@ class Lane:
         self._dialling = Dialling([node.threads or self._host.cores for node in self._nodes])
         self._conversations: list[list[asyncio.Task[NoReturn]]] = [[] for _ in self._nodes]
         self._used: set[int] = set()  # The nodes that were given a block since the last tick.
-        self._tickets = itertools.count()
+        self._tickets, self._hashing_us = itertools.count(), RateMeter()
         self._idle: dict[Channel, asyncio.Future[Assignment]] = {}
         self._settled = asyncio.Event()
         self._closed = False
@@ -208,8 +210,21 @@ class Lane:
         # Frames that are counted at the knob's energy wait until a turn before their capture would have been told.
         deferred = bool(self._turn_told[1] and np.isnan(possible_energies(info["photon_ev"])).any())
         self._held.add(block, deferred=deferred)
+        if not (loan or callable(pixels)):
+            self._hash_or_shed(block, pixels)
         self._age_out()
         self._hand_out()
+
+    def _hash_or_shed(self, block: Block, pixels: Pixels) -> None:
+        """In an overload, hashing blocks that will never be reduced would take the time that the others need."""
+        began = self._host.now()
+        if self._hashing_us.per_s(began) > HASHING_SHARE * 1e6 and self._held.raw.is_out_of_reach(
+            block, began
+        ):
+            self._shed(block)
+        else:
+            block.fingerprint = quick_fingerprint(pixels, block.size_bytes)
+            self._hashing_us.note(now := self._host.now(), round((now - began) * 1e6))
 
     def _new_block(
         self,
@@ -229,7 +244,6 @@ class Lane:
             block.tags = pack_tags(tags, len(info))
         if not callable(pixels):
             block.size_bytes = pack(ticket, run, info, pixels).size_bytes
-            block.fingerprint = b"" if loan else quick_fingerprint(pixels, block.size_bytes)
             self._outbox.frame_bytes = block.size_bytes // len(info)
         return block
 

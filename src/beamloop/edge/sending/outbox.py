@@ -115,9 +115,12 @@ class Outbox:
 
     def spares_pixels(self, blocks: Iterable[Block], now: float) -> bool:
         """Whether to find only their peaks, since compressing them would cost other frames and save no more pixels."""
-        return (
-            self.held.full_of_records and self.reducer_behind(now) and not any(it.was_sent for it in blocks)
+        held = self.held
+        # A node may soon take more again. So its pace counts only once frames are being lost whole.
+        is_in_vain = held.full_of_records or (
+            held.raw.losing(now) and self._node_lacks_room(now) and held.records.outlasts_its_window(now)
         )
+        return is_in_vain and self.reducer_behind(now) and not any(it.was_sent for it in blocks)
 
     def put_back(self, block: Block, now: float) -> None:
         if block.state == State.REDUCING:
@@ -288,6 +291,11 @@ class Outbox:
     def silent_s(self, channel: Channel, now: float) -> float:
         """For how long its node has shown no progress with second copies."""
         return now - max(self._saved_at[channel.node], channel.heard_at if channel.credit.busy else -math.inf)
+
+    def _node_lacks_room(self, now: float) -> bool:
+        """Whether a node says that its disk or its network is what holds pixels back."""
+        heard = (channel.credit for channel in self.channels if channel.is_heard(now))
+        return any(credit.busy or credit.shortage == Shortage.ROOM for credit in heard)
 
     def _node_needs_cores(self, now: float) -> bool:
         """Whether a new record waits for a node on this machine that lacks nothing but processor time."""

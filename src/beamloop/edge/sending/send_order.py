@@ -33,6 +33,7 @@ LAST_MOMENT_SHARE = (
 )
 # Losses count as an overload once they have gone on for so long, and until they have paused as long.
 QUIET_S = 1.0
+RECORDS_PACE_OVER_S = 5.0  # A full disk makes room a file at a time, so records leave in bursts.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 
 
@@ -135,6 +136,13 @@ class SendOrder(Queue):
     def deepest(self) -> Block:
         return self._blocks[self._by_depth[-1][1]]
 
+    def is_out_of_reach(self, block: Block, now: float) -> bool:
+        """Whether, in an overload, the shallower blocks that wait would already take a whole window at this pace."""
+        depth = self._depths.get(block.ticket)
+        if depth is None or not self.overloaded(now) or self._is_gaining(now):
+            return False
+        return bisect_left(self._by_depth, (depth, block.ticket)) > self.taken.per_s(now) * self.window_s
+
     def next(self, now: float) -> Block:
         if now < self.oldest.queued_at + LIVE_S:
             return self.oldest
@@ -142,13 +150,16 @@ class SendOrder(Queue):
             return next(iter(self._unfinished.values()))
         margin_s = min(TOO_LATE_S, TOO_LATE_SHARE * self.window_s) * self.losing(now)
         in_time_since = now + margin_s - self.window_s
-        gaining = self.taken.per_s(now) >= self.added.per_s(now)
+        gaining = self._is_gaining(now)
         if self.overloaded(now) and not gaining:
             return self._shallowest(in_time_since, now)
         last_moment = now > self.oldest.offered_at + LAST_MOMENT_SHARE * self.window_s
         if self._opening and not (last_moment and gaining and not self.losing(now)):
             return next(iter(self._opening.values()))
         return next((block for block in self if block.offered_at >= in_time_since), self[-1])
+
+    def _is_gaining(self, now: float) -> bool:
+        return self.taken.per_s(now) >= self.added.per_s(now)
 
     def _shallowest(self, offered_since: float, now: float) -> Block:
         """Behind the openings new blocks have a lead, so that a steady lane does not go back for old ones."""
@@ -187,6 +198,7 @@ class RecordOrder(Queue):
         # Both are by `queued_at`, and are cleared of older records when they are asked for their first.
         self._live: OrderedDict[int, Block] = OrderedDict()
         self._new: OrderedDict[int, Block] = OrderedDict()
+        self._answered = RateMeter(RECORDS_PACE_OVER_S)
 
     def add(self, block: Block) -> None:
         super().add(block)
@@ -197,6 +209,15 @@ class RecordOrder(Queue):
         super().discard(ticket)
         self._live.pop(ticket, None)
         self._new.pop(ticket, None)
+
+    def done(self, now: float) -> None:
+        super().done(now)
+        self._answered.note(now)
+
+    def outlasts_its_window(self, now: float) -> bool:
+        """Whether more records wait than nodes would take, at their recent pace, in the time for which one is kept."""
+        has_a_pace = bool(self) and now > self.oldest.queued_at + RECORDS_PACE_OVER_S
+        return has_a_pace and len(self) > self._answered.per_s(now) * self.window_s
 
     def first_new(self, now: float) -> Block | None:
         """The one that has waited longest, of those that are no part of a backlog."""
