@@ -112,4 +112,4 @@ def test_a_node_with_an_alarm_is_not_called_well():
         NodeReport("store0", "store", "ready", alarms=("etcd is full",)),
         NodeReport("api0", "api", "ready"),
     ]
-    assert "1 of 2 nodes are well" in text_of(nodes)
+    assert "1 of 2 nodes are well. The others are store0 (with an alarm)." in text_of(nodes)

@@ -16,6 +16,7 @@ from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.addresses import split_address
+from beamloop.net.health import Health
 
 
 @pytest.fixture
@@ -140,3 +141,21 @@ def test_a_supervisor_outlasts_a_node_that_is_slow_to_stop(cluster_file):
         assert process.stdout.readline() == b"started\n"
         process.terminate()
         assert process.wait(30) == 0
+
+
+def test_the_alarms_of_a_node_that_is_starting_are_told_once_and_not_as_the_cause(
+    cluster_file, caplog, monkeypatch
+):
+    answers = iter([*[Health(ready=False, alarms=("one disk: Move it.",))] * 3, Health()])
+
+    async def health(_):
+        return next(answers)
+
+    async def story():
+        supervisor = Supervisor(cluster_file)
+        supervisor.processes["edge0"], supervisor.health = None, health
+        await supervisor.wait_ready()
+
+    monkeypatch.setattr("beamloop.deploy.supervisor._EXPLAIN_EVERY_S", 0.0)
+    asyncio.run(story())
+    assert caplog.messages == ["edge0 is still starting. Its alarms: one disk: Move it."]

@@ -10,13 +10,22 @@ from beamloop.api.next_machine import lacking_spares, waits_for
 from beamloop.cli._render import plain
 
 _CHANGING = ("joining", "draining")
+_MOST_NAMED = 6
 
 
 def node_view(nodes: Sequence[NodeReport]) -> RenderableType:
     expected = [node for node in nodes if node.state not in ("left", "retired", *_CHANGING)]
     well = [node for node in expected if node.state in ("ready", "standby") and not node.alarms]
-    lines = [Text(f"{_count(well):,} of {_count(expected):,} nodes are well."), _worker_line(nodes)]
-    return Group(*lines, *_change_lines(nodes), *_build_lines(nodes))
+    words = f"{_count(well):,} of {_count(expected):,} nodes are well."
+    if others := [node for node in expected if node not in well]:
+        named = ", ".join(f"{node.name} ({_trouble(node)})" for node in others[:_MOST_NAMED])
+        rest = _count(others[_MOST_NAMED:])
+        words += f" The others are {named}{f' and {rest:,} more' * bool(rest)}."
+    return Group(plain(words), _worker_line(nodes), *_change_lines(nodes), *_build_lines(nodes))
+
+
+def _trouble(node: NodeReport) -> str:
+    return "with an alarm" if node.state in ("ready", "standby") else node.state
 
 
 def _count(nodes: Sequence[NodeReport]) -> int:

@@ -15,7 +15,7 @@ NO_BOUND = 1
 
 def commission(
     knob: Annotated[
-        str | None, typer.Argument(help="The knob to measure. None: show what has been measured.")
+        str | None, typer.Argument(help="The knob to measure. Leave it out to list what has been measured.")
     ] = None,
     to: Annotated[
         list[str] | None,
@@ -34,7 +34,7 @@ def commission(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Move a knob there and back, to measure its upsets and check its lags. Its verdicts then wait no longer.
+    """Measure how long a move of this knob disturbs the jet, so that verdicts wait only that long. It checks the lags too.
 
     Ctrl-C takes the knob back. Exits with 0 if a bound was found, 130 after Ctrl-C, and otherwise 1.
     """

@@ -28,7 +28,9 @@ def gateway(
     receivers: Annotated[
         int | None,
         typer.Option(
-            min=1, max=64, help="Sockets, each a lane. By default, one for each edge node or 500 Hz."
+            min=1,
+            max=64,
+            help="How many lanes receive and reduce frames. By default, one for each edge node or 500 Hz.",
         ),
     ] = None,
     first_lane: Annotated[
@@ -40,7 +42,9 @@ def gateway(
             min=1, help="Which of `standby_counters` is its own. By default, the one on this machine."
         ),
     ] = None,
-    channel: Annotated[str | None, typer.Option(help="Such as threshold_1. By default, the first.")] = None,
+    channel: Annotated[
+        str | None, typer.Option(help="The DECTRIS channel, such as threshold_1. By default, the first.")
+    ] = None,
     buffer_gib: Annotated[
         float | None,
         typer.Option(
@@ -48,7 +52,7 @@ def gateway(
         ),
     ] = None,
     cores: Annotated[
-        int | None, typer.Option(min=1, help="How many it keeps busy at most. By default, all.")
+        int | None, typer.Option(min=1, help="The most cores that it keeps busy. By default, all.")
     ] = None,
     jungfrau: Annotated[
         int | None,
@@ -60,7 +64,11 @@ def gateway(
         str | None, typer.Option(metavar="MODULE:FUNCTION", help="Take frames from a generator of your own.")
     ] = None,
     knobs: Annotated[
-        str | None, typer.Option(metavar="MODULE:NAME", help="With --source: a dict of (get, set) by knob.")
+        str | None,
+        typer.Option(
+            metavar="MODULE:NAME",
+            help="With --source: a dict of each knob's functions, (get, set) or (get, set, stop).",
+        ),
     ] = None,
 ) -> None:
     """Feed the cluster from a DECTRIS detector, a JUNGFRAU or your own source, and serve as its frame counter."""

@@ -16,7 +16,7 @@ def init(
     folder: Annotated[Path, typer.Argument(help="Where cluster.toml and the credentials go.")] = Path(),
     geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry, to be copied there.")] = None,
     cell: Annotated[
-        Path | None, typer.Option(help="The sample's unit cell, likewise. Default: find it.")
+        Path | None, typer.Option(help="The sample's cell file, to be copied there. Default: find the cell.")
     ] = None,
     rate_hz: Annotated[float, typer.Option(min=0.001, help="The detector's mean frame rate.")] = 1000.0,
     distance_mm: Annotated[
@@ -29,9 +29,13 @@ def init(
         Path | None, typer.Option(help="From `beamloop calibrate`, unless pixels are photon counts.")
     ] = None,
     mask: Annotated[Path | None, typer.Option(help="An .npy file that is true for bad pixels.")] = None,
-    edge: Annotated[list[str] | None, typer.Option(help="An edge machine. Repeat it for each.")] = None,
+    edge: Annotated[
+        list[str] | None,
+        typer.Option(help="A machine that saves frames at the beamline. Repeat it for each."),
+    ] = None,
     control: Annotated[
-        list[str] | None, typer.Option(help="A control machine: one, or three for etcd.")
+        list[str] | None,
+        typer.Option(help="A machine for steering and results. Name one, or three for etcd."),
     ] = None,
     centre: Annotated[list[str] | None, typer.Option(help="A machine for brokers and the archive.")] = None,
     worker: Annotated[list[str] | None, typer.Option(help="A machine that indexes.")] = None,
@@ -41,7 +45,7 @@ def init(
         typer.Option(
             min=3,
             max=65000,
-            help="The nodes' first port. Any other than 7400 moves the API from 8750 to 2 below it.",
+            help="The nodes' first port. If you change it, the API moves from 8750 to this port minus 2.",
         ),
     ] = 7400,
 ) -> None:

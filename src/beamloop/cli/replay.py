@@ -30,7 +30,9 @@ def replay(
     adu_per_photon: Annotated[
         float | None, typer.Option(help="In place of the geometry's.", min=1e-6)
     ] = None,
-    calibration: Annotated[Path | None, typer.Option(help="An .npz, for raw detector words.")] = None,
+    calibration: Annotated[
+        Path | None, typer.Option(help="From `beamloop calibrate`, unless pixels are photon counts.")
+    ] = None,
     mask: Annotated[Path | None, typer.Option(help="An .npy that is true for bad pixels.")] = None,
     min_peaks: Annotated[int, typer.Option(help="A frame with this many peaks is a hit.")] = 12,
     lone_pixels: Annotated[bool, typer.Option("--lone-pixels", help="One pixel can be a peak.")] = False,

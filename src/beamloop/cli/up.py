@@ -17,7 +17,7 @@ def up(
     gateway: Annotated[
         str | None,
         typer.Option(
-            metavar="'HOST [OPTIONS]'", help="Also keep `beamloop gateway` running, with these arguments."
+            metavar="'ARGUMENTS'", help="Also keep `beamloop gateway` running, with these arguments."
         ),
     ] = None,
 ) -> None:
@@ -80,6 +80,7 @@ def up(
         async with supervisor, asyncio.TaskGroup() as tasks:
             keep_cluster_file(supervisor.cluster)
             print(f"Starting {', '.join(node.name for node in nodes)}. Logs: {supervisor.logs}", flush=True)
+            print("The first start of a new installation compiles for a few minutes.", flush=True)
             supervisor.start_all(nodes)
             tasks.create_task(keep_starting_added_nodes())
             if gateway:

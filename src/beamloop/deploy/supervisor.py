@@ -147,6 +147,7 @@ class Supervisor:
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
         self._without_disk.clear()
         explain_at = time.monotonic() + _EXPLAIN_EVERY_S
+        explained: dict[Node, tuple[str, ...]] = {}
         while waiting:
             progress([node.name for node in waiting])
             await asyncio.sleep(0.1)
@@ -168,8 +169,12 @@ class Supervisor:
             if only_others or time.monotonic() > explain_at:
                 explain_at += _EXPLAIN_EVERY_S
                 for node, health in answers.items():
-                    if node in waiting and health and health.alarms:
-                        log.warning("%s is not ready: %s", node.name, " ".join(health.alarms))
+                    # An alarm need not be why the node is late, so the message does not say that it is.
+                    if node in waiting and health and health.alarms and health.alarms != explained.get(node):
+                        explained[node] = health.alarms
+                        log.warning(
+                            "%s is still starting. Its alarms: %s", node.name, " ".join(health.alarms)
+                        )
             if only_others:
                 return
             if waiting and time.monotonic() > deadline:
