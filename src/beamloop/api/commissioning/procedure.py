@@ -142,7 +142,8 @@ class Procedure:
                 if slices.closed:
                     raise Refused(
                         f"Epoch {self._epoch} has ended early, so nothing was measured. Commissioning needs one "
-                        "series of the detector throughout, and nobody else may steer meanwhile."
+                        "series of the detector throughout, whose frames come on time, and nobody else may steer "
+                        "meanwhile."
                     )
                 if slices.total > had:
                     had, deadline_s = slices.total, time.monotonic() + SILENT_S
