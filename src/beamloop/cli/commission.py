@@ -34,9 +34,10 @@ def commission(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Measure how long a move of this knob disturbs the jet, so that verdicts wait only that long. It checks the lags too.
+    """Measure how long a move of this knob disturbs the jet, so that verdicts wait only that long.
 
-    Ctrl-C takes the knob back. Exits with 0 if a bound was found, 130 after Ctrl-C, and otherwise 1.
+    It checks the lags too. Ctrl-C takes the knob back.
+    Exits with 0 if a bound was found, 130 after Ctrl-C, and otherwise 1.
     """
     from rich.console import Console
 
