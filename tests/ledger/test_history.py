@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from beamloop.errors import Refused
 from beamloop.ledger.queries import messages
-from beamloop.model.records import Kind
+from beamloop.model.records import Kind, RowFlag
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.log import Log
-from tests.ledger.hutch import RATE_HZ, Hutch, is_hit
+from tests.ledger.hutch import RATE_HZ, Hutch, frame_records, is_hit
 
 QUICK_S = 9.0  # The newest frames are read in no time.
 READ_S = 0.1  # For each older batch, so that a short run takes long to read.
@@ -82,8 +82,15 @@ def findings(result):
     )
 
 
+def with_near_misses(frames):
+    rows = (records := frame_records(frames)).rows
+    rows["flags"][~is_hit(rows["frame"]) & (rows["frame"] % 7 == 0)] = RowFlag.NEAR_MISS.value
+    return records
+
+
 @pytest.mark.parametrize("store_too", [False, True])
-def test_the_current_epoch_is_fresh_at_once_and_old_results_never_change(store_too):
+def test_the_current_epoch_is_fresh_at_once_and_old_results_never_change(monkeypatch, store_too):
+    monkeypatch.setattr("tests.ledger.hutch.frame_records", with_near_misses)
     hutch = Hutch(ledgers=1)
     hutch.unsent = lambda frames: frames % 397 == 0
 
@@ -91,6 +98,7 @@ def test_the_current_epoch_is_fresh_at_once_and_old_results_never_change(store_t
         await run_epochs(hutch, *[2] * 9)
         before = {n: findings(hutch.seen.results[n]) for n in range(6)}
         assert {result.state for result in before.values()} == {"final"}
+        assert all(result.edge.near_misses.not_kept for result in before.values())
         assert await wipe_ledger(hutch, store_too=store_too) < 2.5
         fresh_at = hutch.world.now()
         with pytest.raises(Refused, match="still reading"):

@@ -44,6 +44,7 @@ from beamloop.ledger.publishing.warnings import warnings_of
 from beamloop.ledger.recovery.held_results import (
     HeldResults,
     as_published,
+    near_misses_while_unread,
     pixels_while_unread,
     warnings_while_unread,
 )
@@ -372,9 +373,9 @@ class Publisher:
             new = self._composed(epoch_entries, totals, missing, as_published(epoch_entries, totals, old))
             best = old.best_epoch if old else None
             tags = tag_results.counted(epoch_entries, old.tags if old else ())
-            new = replace(
-                new, edge=replace(new.edge, pixels=pixels_while_unread(epoch_entries, totals["hits"], old))
-            )
+            pixels = pixels_while_unread(epoch_entries, totals["hits"], old)
+            near_misses = near_misses_while_unread(epoch_entries, old)
+            new = replace(new, edge=replace(new.edge, pixels=pixels, near_misses=near_misses))
             return replace(
                 new, warnings=warnings_while_unread(epoch_entries, old), best_epoch=best, tags=tags
             )

@@ -19,7 +19,7 @@ from beamloop.ledger.publishing.published import (
     windows_key,
 )
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater, coverage
-from beamloop.model.results import Interval, PixelCopies, RemoteResult, Result, Verdict
+from beamloop.model.results import Interval, NearMisses, PixelCopies, RemoteResult, Result, Verdict
 
 WARNING = (
     "history: the ledger is reading this epoch's records again. Until it is done, the counts may be too low, and the "
@@ -119,6 +119,12 @@ def pixels_while_unread(epoch_entries: EpochEntries, hits: int, old: Result | No
     if epoch_entries.totals["without_pixels"]:
         return replace(pixels, pending=pixels.pending + more)
     return replace(pixels, two=pixels.two + more)
+
+
+def near_misses_while_unread(epoch_entries: EpochEntries, old: Result | None) -> NearMisses:
+    """The published counts, until more than those have been read."""
+    published = (old.edge.near_misses if old else None) or NearMisses()
+    return max(published, epoch_entries.near_misses, key=lambda it: it.kept + it.not_kept)
 
 
 def warnings_while_unread(epoch_entries: EpochEntries, old: Result | None) -> tuple[str, ...]:
