@@ -503,3 +503,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
 | [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 3 | open |
 | [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | open |
+| [N274](N274-rough-plates-got-no-cell.md) |  | fixed |
+| [N2740](N2740-late-images-were-dated-by-their-arrival.md) | 3 | fixed |
+| [N2741](N2741-a-table-silently-lacked-frames-on-silent-nodes.md) | 2 | fixed |
+| [N2742](N2742-near-misses-read-zero-while-the-history-was-read.md) | 3 | fixed |
+| [N2743](N2743-a-glimpse-took-a-late-gateways-frames-for-fresh.md) | 2 | fixed |

@@ -12,6 +12,7 @@ from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused
 from beamloop.ledger import node as ledger
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
+from beamloop.model.epochs import Watermark
 from beamloop.model.records import CRYSTAL
 from beamloop.net.calls import Caller, Router
 from tests.ledger.hutch import CELL, GEOMETRY, RATE_HZ, Hutch, frame_records, is_indexable
@@ -298,5 +299,22 @@ def test_frames_of_a_lane_that_was_behind_before_the_outage_do_not_pass_for_fres
         hutch.world.power_loss("store0")
         await asyncio.sleep(5)
         assert 1.5 <= (await glimpse(hutch)).age_s < 1.9
+
+    hutch.run(story)
+
+
+def test_frames_that_a_gateway_counts_late_do_not_pass_for_fresh(monkeypatch):
+    """Each reaches the ledger before the watermark that counts it."""
+    monkeypatch.setattr(
+        "tests.ledger.hutch.Watermark", lambda *it, **more: replace(Watermark(*it, **more), lag_s=4.0)
+    )
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(2)
+        hutch.world.power_loss("store0")
+        for _ in range(3):
+            await asyncio.sleep(0.4)
+            assert 4 <= (await glimpse(hutch)).age_s < 4.3
 
     hutch.run(story)

@@ -24,7 +24,7 @@ class DetectorClock:
         self._last_offset_s = self._prompt_offset_s = math.inf
 
     def note(self, records: Records, now: float, waited_s: float, *, is_counted: bool) -> None:
-        """The counter shows that the last frame has `waited_s`, which is 0 if it has not got there.
+        """The counter shows that the last frame has `waited_s`, which is 0 while no watermark comes.
 
         While watermarks come, the detector `is_counted`, and earlier offsets need not be remembered.
         """

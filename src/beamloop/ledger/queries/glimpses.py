@@ -92,8 +92,7 @@ class Glimpses:
             return
         self._arrived.append((now := self._host.now(), lot, self._backlog.saved_after()))
         last = lot.records.run, int(lot.records.rows["frame"][-1])
-        waited_s = self._most_age_s(*last) if self._is_counted(*last) else 0.0
-        self._detector_clock.note(lot.records, now, waited_s, is_counted=self._map_is_current())
+        self._detector_clock.note(lot.records, now, self._waited_s(*last), is_counted=self._map_is_current())
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._ledger_state.join.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
@@ -174,6 +173,13 @@ class Glimpses:
         if not self._is_counted(run, frame):
             age_s = max(now - saved_at, min(self._detector_clock.age_s(run, time_s, now), age_s))
         return min(age_s, UNKNOWN_AGE_S)
+
+    def _waited_s(self, run: int, frame: int) -> float:
+        """For a frame that has just arrived. One that is not counted yet may be as late as the counter is."""
+        if self._is_counted(run, frame):
+            return self._most_age_s(run, frame)
+        mark = self._ledger_state.map.watermark
+        return mark.lag_s if mark and self._map_is_current() else 0.0
 
     def _most_age_s(self, run: int, frame: int) -> float:
         return self._ledger_state.clock.age_s(run, frame + 1, self._host.now())

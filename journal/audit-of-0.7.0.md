@@ -1,0 +1,3 @@
+# The audit of release 0.7.0
+
+The runs are still under way.

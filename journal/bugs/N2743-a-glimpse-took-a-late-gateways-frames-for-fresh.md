@@ -1,0 +1,19 @@
+# N2743: a glimpse took a late gateway's frames for fresh
+
+**State.** Fixed.
+
+**Rank.** 2
+
+**Found by.** A model that had not written the code, with a DECTRIS stream behind a slow link, while the hutch's network lost packets (seed 816 of [the audit](../audit-of-0.7.0.md)).
+
+**How it showed.** A glimpse gave an age of 0.55 s when the newest frame that had left the detector was 4.5 s old. The results gave the true age.
+
+**Cause.** For an outage, each ledger learns how the frames' timestamps relate to its own clock. It allowed for a frame's wait only if a watermark had counted that frame already.
+A frame usually arrives just before its watermark, so it was taken to be prompt, although the watermarks said that the counter was seconds behind.
+
+**Fix.** While watermarks come, a frame that is not counted yet is taken to be as late as the counter. In an outage, glimpses can so be older than before by up to `counter_lag_s`.
+
+**Test.** `test_frames_that_a_gateway_counts_late_do_not_pass_for_fresh` in `tests/ledger/test_glimpses.py`. Before the fix, frames that were 4 s late had an age of 0.01 s.
+
+**What is left.** A gateway that has just restarted does not know of its backlog until it has read from it. Until its next reading reaches the ledger, a glimpse is only as old as that restart: 2.1 s where 8.2 s was true.
+That is of one kind with the known issue of a series that is late from its start.
