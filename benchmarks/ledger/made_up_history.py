@@ -140,6 +140,8 @@ class History:
                         if table.startswith("blocks of total of"):
                             parts = np.frombuffer(decode(block), np.int64)
                             totals[table.replace("blocks of", "column")] += parts.sum()
+            elif _SMALL.search(table) and table in self._mappings:
+                yield from (sealed(table, key, self._read(table, key)) for key in rows)
         for name, (row_bytes, size) in self._header.sizes.items():
             data = b"".join(self._read(name, key) for key in range(-(-size // CHUNK_BYTES)))
             first, period, count = FIRST, PERIOD, self._age

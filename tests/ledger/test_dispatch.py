@@ -132,7 +132,7 @@ def test_outcomes_are_kept_until_the_log_takes_them():
 
     async def story():
         scene.log_is_up = False
-        await asyncio.sleep(5)
+        await asyncio.sleep(2 * dispatch.CONFIRM_S)
         assert scene.hand.report().pending == len(scene.hits)
         scene.log_is_up = True
 

@@ -1,7 +1,7 @@
 """Carries out the scheduler's choices: fetches the vectors, sends them to brokers, and saves what comes back.
 
 Every hit that the scheduler has chosen is in exactly one place until its outcome is counted: in a broker's account
-(first while its vectors are fetched, which is brief, and then outstanding), waiting to be sent again, or answered and
+(first while its vectors are fetched, which is brief, and then outstanding), waiting to be sent again, being saved, or
 due to be checked. None of that is durable, and none needs to be: a successor finds the same hits without an outcome in
 its entries.
 """
@@ -41,7 +41,7 @@ from beamloop.refine.protocol import (
 from beamloop.storage.batch import select_rows
 
 ROUND_S = 0.01  # Between two looks for room and work.
-CONFIRM_S = 15.0  # An outcome that is not counted by then is taken for lost, and its hit is sent again.
+CONFIRM_S = 15.0  # An outcome that is not counted so long after its save is lost, and its hit is sent again.
 # Unless a verdict waits, a broker that holds this share of its credit gets more only so often, in larger orders.
 WELL_STOCKED, TOP_UP_EVERY_S = 0.75, 0.04
 # Likewise, an outcome may wait for its save for this share of what a hit costs.
@@ -307,10 +307,16 @@ class Dispatcher:
         records, answered = self._without_doubted(broker, records, answered)
         if not len(records.rows):
             return
+
+        def expect_outcomes() -> None:
+            for order in answered:
+                self._retries.expect_outcomes(order, self._host.now() + CONFIRM_S)
+
         for order in answered:
-            self._retries.expect_outcomes(order, self._host.now() + CONFIRM_S)
+            self._retries.note_done(order)
         urgent = any(order.priority == Priority.URGENT for order in answered)
-        self._saver.add(records, 0.0 if urgent else min(HOLD_COSTS * broker.credit.cost_s, LONGEST_HOLD_S))
+        may_wait_s = 0.0 if urgent else min(HOLD_COSTS * broker.credit.cost_s, LONGEST_HOLD_S)
+        self._saver.add(records, may_wait_s, expect_outcomes)
 
     def _without_doubted(
         self, broker: _Broker, records: Records, answered: list[Order]

@@ -2,12 +2,16 @@
 
 Slow hits end scattered over many slices, and a ledger pays for each slice that a batch touches. So an outcome that no
 verdict waits for may be held back, to share its batch with more of its neighbours.
+
+A batch holds one run, and a backlog may have hundreds of short runs. Each save therefore takes all that is due of its
+run, and every other save is for the newest run, so that the current verdict never waits behind a backlog.
 """
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from typing import NoReturn
+from itertools import cycle
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
@@ -22,26 +26,31 @@ RETRY_S = 0.25
 MAX_OUTCOMES_A_BATCH = 4096  # A batch ends with the packet that passes this.
 
 
+class _Packet(NamedTuple):
+    records: Records
+    on_saved: Callable[[], None]
+
+
 class OutcomeSaver:
     """Keeps outcomes until a save of them has succeeded."""
 
     def __init__(self, save: Callable[[Records], Awaitable[object]]) -> None:
         self.unsaved = 0
         self._save = save
-        self._held: list[Records] = []
-        self._due: list[Records] = []
+        self._held: list[_Packet] = []
+        self._due: dict[int, list[_Packet]] = {}  # By run. The run that has waited longest comes first.
         self._any_due = asyncio.Event()
         self._turns = asyncio.Semaphore(SAVES_AT_ONCE)
+        self._is_for_the_newest = cycle((True, False))
 
-    def add(self, records: Records, may_wait_s: float) -> None:
+    def add(self, records: Records, may_wait_s: float, on_saved: Callable[[], None]) -> None:
         self.unsaved += len(records.rows)
         if may_wait_s < PAUSE_S:
-            self._due.append(records)
-            self._any_due.set()
+            self._make_due([_Packet(records, on_saved)])
             return
         if not self._held:
             asyncio.get_running_loop().call_later(may_wait_s, self._release)
-        self._held.append(records)
+        self._held.append(_Packet(records, on_saved))
 
     async def run(self) -> NoReturn:
         """Any number of tasks may run this."""
@@ -53,26 +62,34 @@ class OutcomeSaver:
                 await asyncio.sleep(PAUSE_S if await self._save_some() else RETRY_S)
 
     def _release(self) -> None:
-        self._due, self._held = self._due + self._held, []
-        self._any_due.set()
+        self._make_due(self._held)
+        self._held = []
+
+    def _make_due(self, packets: list[_Packet]) -> None:
+        for packet in packets:
+            self._due.setdefault(packet.records.run, []).append(packet)
+            self._any_due.set()
 
     async def _save_some(self) -> bool:
-        run, count, size = self._due[0].run, 0, 0
-        while count < len(self._due) and self._due[count].run == run and size < MAX_OUTCOMES_A_BATCH:
-            count, size = count + 1, size + len(self._due[count].rows)
-        parts, self._due = self._due[:count], self._due[count:]
+        run = max(self._due) if next(self._is_for_the_newest) else next(iter(self._due))
+        due, count, size = self._due.pop(run), 0, 0
+        while count < len(due) and size < MAX_OUTCOMES_A_BATCH:
+            count, size = count + 1, size + len(due[count].records.rows)
+        self._make_due(due[count:])
+        packets, saved = due[:count], False
         # Joining bytes is ten times as fast as concatenating structured arrays.
-        rows = np.frombuffer(b"".join(part.rows.tobytes() for part in parts), OUTCOME)
-        crystals = np.frombuffer(b"".join(part.details.tobytes() for part in parts), CRYSTAL)
-        records, saved = Records(Kind.OUTCOMES, run, rows, crystals), False
+        rows = np.frombuffer(b"".join(packet.records.rows.tobytes() for packet in packets), OUTCOME)
+        crystals = np.frombuffer(b"".join(packet.records.details.tobytes() for packet in packets), CRYSTAL)
         try:
-            await self._save(records)
+            await self._save(Records(Kind.OUTCOMES, run, rows, crystals))
             saved = True
-            self.unsaved -= size
         except (BeamloopError, TimeoutError) as error:
             log.debug("outcomes are not saved yet: %s", error)
         finally:
             if not saved:
-                self._due.insert(0, records)
-                self._any_due.set()
+                self._make_due(packets)
+        if saved:
+            self.unsaved -= size
+            for packet in packets:
+                packet.on_saved()
         return saved

@@ -42,6 +42,8 @@ class Retries:
 
     def expect_outcomes(self, order: Order, by: float) -> None:
         heapq.heappush(self._later, (by, order, 0))
+
+    def note_done(self, order: Order) -> None:
         self._probes += 2 * self._forget(order.epoch, order.frames)
 
     def put_off(self, order: Order, now: float) -> None:
