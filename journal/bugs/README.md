@@ -508,3 +508,5 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2741](N2741-a-table-silently-lacked-frames-on-silent-nodes.md) | 2 | fixed |
 | [N2742](N2742-near-misses-read-zero-while-the-history-was-read.md) | 3 | fixed |
 | [N2743](N2743-a-glimpse-took-a-late-gateways-frames-for-fresh.md) | 2 | fixed |
+| [N2780](N2780-a-backlog-of-short-series-never-cleared.md) | 2 | fixed |
+| [N2781](N2781-a-busy-ledger-never-gave-the-whole-history.md) | 3 | fixed |
