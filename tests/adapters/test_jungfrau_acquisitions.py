@@ -67,7 +67,7 @@ class Bench:
 
     def restarted(self, after_s):
         """A gateway that has only this one's note, and adds to its images."""
-        after = Bench(len(self.ports), note=self.acquisitions.latest)
+        after = Bench(len(self.ports), note=self.acquisitions.note())
         after.now, after.images = self.now + after_s, self.images
         return after
 
@@ -548,6 +548,25 @@ def test_a_gateway_that_restarts_after_a_step_of_the_clock_carries_on_the_run(st
     after.unix_lead_s = step_s
     after.shots(range(150, 200))
     assert after.captured() == [200]
+
+
+@pytest.mark.parametrize("later_s", [-4, -1.5, 1.5, 4])
+def test_a_restarted_gateway_carries_on_the_run_though_the_stream_is_later_or_earlier_than_it_was(later_s):
+    before = Bench()
+    before.shots(range(500))
+    after = before.restarted(250 * PERIOD_S + later_s)
+    after.shots(range(750, 800))
+    assert after.captured() == [800]
+
+
+@pytest.mark.parametrize("pause_s", [-4, 0, 5])  # Below zero, the first acquisition's stream was late.
+@pytest.mark.parametrize("n_missed", [0, 250, 2000])
+def test_but_it_begins_a_run_for_the_next_acquisition_of_the_same_numbers(n_missed, pause_s):
+    before = Bench()
+    before.shots(range(500))
+    after = before.restarted(pause_s + n_missed * PERIOD_S)
+    after.shots(range(n_missed, n_missed + 50))
+    assert after.captured() == [500, n_missed + 50]
 
 
 def test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count():

@@ -403,6 +403,23 @@ async def test_a_restarted_gateway_carries_on_the_run_and_still_tells_frames_bef
 
 
 @in_hutch
+async def test_no_frame_is_captured_twice_if_the_stream_has_fallen_behind_while_the_gateway_was_down(hutch):
+    late = dict.fromkeys(PORTS, 0.0)
+    # Only every tenth frame is sent, to keep the test short.
+    acquiring = asyncio.create_task(
+        hutch.acquire(901, how=lambda index, _: None if index % 10 else {}, late=late)
+    )
+    await asyncio.sleep(7)
+    hutch.world.power_loss("gateway")
+    late.update(dict.fromkeys(PORTS, 2.0))
+    await asyncio.sleep(0.5)
+    hutch.world.start("gateway")
+    await acquiring
+    await asyncio.sleep(2)
+    assert await hutch.counts_when_final() == [[len(hutch.stored), 901]]
+
+
+@in_hutch
 async def test_a_restarted_gateway_does_not_take_another_acquisition_of_the_same_numbers_for_its_run(hutch):
     hutch.writes_files = False
     await hutch.acquire(200, ends=[])

@@ -44,6 +44,7 @@ class Acquisition(msgspec.Struct, frozen=True):
     last_number: int | None = None  # Known once it has ended.
     # Its first number, if it was joined from ports with different ids, as after the restart of a receiver.
     ids_differed_from: int | None = None
+    lasted_s: float = 0.0  # The timestamp of its latest frame, when the note was made.
 
     @property
     def key(self) -> str:
@@ -68,9 +69,14 @@ class Acquisitions:
         self.lockstep = lockstep or Lockstep(layout.n_ports)
         self._last: Position | None = None  # The highest that has been counted in the latest acquisition.
         self._last_time_s = 0.0
+        self._lasted_s = self.latest.lasted_s  # The timestamp of the latest frame that was accepted.
         self._accepted: Joined | None = None  # The latest frame that the joiner has accepted.
         # By round and first number: the last frames of later acquisitions, which too few ports have sent so far.
         self._unclaimed: dict[Position, Joined] = {}
+
+    def note(self) -> Acquisition:
+        """What to give the next gateway as `earlier`."""
+        return replace(self.latest, lasted_s=self._lasted_s)
 
     def messages(self, frame: Frame, joined: Joined, unix_lead_s: float) -> Iterator[Handed]:
         """The frame, after `Began` if it begins an acquisition. The cells that it does not hand on are freed.
@@ -146,7 +152,7 @@ class Acquisitions:
         self.latest = Acquisition(
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
-        self._last, self._last_time_s = None, 0.0
+        self._last, self._last_time_s, self._lasted_s = None, 0.0, 0.0
         self.lockstep.begin()
         self.recent[self.latest.key] = self.latest
         if len(self.recent) > _MOST_RECENT:
@@ -231,6 +237,7 @@ class Acquisitions:
 
         `lost` has the numbers of lost packets by place.
         """
+        self._lasted_s = handed.time_s
         handed.pulse_id, of_other_shots = self._shot_of(pulse_ids)
         if min(slots) >= 0 and not (lost or of_other_shots or joined.refused):
             handed.slots = tuple(slots)
@@ -285,14 +292,15 @@ class Acquisitions:
     def _resumes(self, stretch: Stretch, began_at: float, origin: float, time_s: float) -> bool:
         """Whether a restarted gateway's first frame is of the acquisition that it knew before.
 
-        It cannot have seen the numbers fall while it was down, so the time of the start must fit too.
+        It cannot have seen the numbers fall while it was down, so the time of the start must fit too. That time is
+        as late as the stream is, but no other acquisition can have begun while the known one lasted.
         """
         latest = self.latest
         apart_s = abs(began_at - latest.began_at)
         if latest.origin is not None:
             apart_s = min(apart_s, abs(origin - latest.origin))
         same_id = latest.acquisition_id in (None, stretch.acquisition_id) or bool(latest.ids_differed_from)
-        same_time = apart_s < min(_SAME_START_S + TICK_DRIFT * time_s, time_s)
+        same_time = apart_s < min(max(_SAME_START_S, latest.lasted_s / 2) + TICK_DRIFT * time_s, time_s)
         return latest.first_number == stretch.first_number and same_id and same_time
 
 

@@ -30,6 +30,7 @@ _TICK_S, _BATCH_FRAMES = 0.008, 32  # Each batch has a cost, whatever it holds.
 _JOINED_AT_ONCE, _MOST_JOINED = 256, 10_000
 _ANSWER_WITHIN_S = 0.02  # The counter takes a lane that it does not hear from to be held up.
 _CLEAR_WITHIN_S = 0.15
+_NOTE_EVERY_S = 2.0
 
 
 class _Request(NamedTuple):
@@ -53,7 +54,7 @@ class Coordinator:
         self.acquisitions = Acquisitions(
             host.random, earlier, ring.layout, self._free, turns.lockstep if turns else None
         )
-        self._noted = self.acquisitions.latest
+        self._noted, self._noting = self.acquisitions.latest, asyncio.Lock()
         buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
         self._joining = Joining(ring, buffer, self.acquisitions)
         self._admission = Admission(ring)
@@ -88,7 +89,7 @@ class Coordinator:
             self._give(lane)
 
     async def run(self) -> None:
-        async with alongside(*[self._turns.lockstep.run()] if self._turns else []):
+        async with alongside(self._keep_noting(), *[self._turns.lockstep.run()] if self._turns else []):
             await self._keep_dealing()
 
     async def _keep_dealing(self) -> NoReturn:
@@ -170,9 +171,21 @@ class Coordinator:
         """It is on disk before any lane hears of it."""
         if (latest := self.acquisitions.latest) is not self._noted:
             self._noted = latest
+            await self._write_note()
+
+    async def _keep_noting(self) -> NoReturn:
+        """Record how long the acquisition has lasted. No frame waits for that."""
+        noted = self.acquisitions.note()
+        while True:
+            await asyncio.sleep(_NOTE_EVERY_S)
+            if (note := self.acquisitions.note()) != noted:
+                noted = note
+                await self._write_note()
+
+    async def _write_note(self) -> None:
+        async with self._noting:
+            note = msgspec.msgpack.encode(self.acquisitions.note())
             try:
-                await self._host.offload(
-                    self._host.disk.replace, _ACQUISITION_FILE, msgspec.msgpack.encode(latest)
-                )
+                await self._host.offload(self._host.disk.replace, _ACQUISITION_FILE, note)
             except OSError as error:
                 log.warning("cannot write %s, so a restart may begin a new run: %s", _ACQUISITION_FILE, error)
