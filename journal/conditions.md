@@ -75,15 +75,21 @@ They gave 938 frames as not saved, which was the ledger's count.
 ## Read by a newcomer
 
 A model that had not seen the manual got seven screenshots of a real cluster: healthy, a stopped jet, a wrong threshold, a paused ledger, a dead edge node, the time after that, and filling disks.
-It named the fault and the risk to the data rightly in all seven. These things confused it, and are open:
+It named the fault and the risk to the data rightly in all seven. The table has what confused it, and what became of that. Nobody new has read the new wording.
 
-- "Start it again" and "Bring back the link" do not say how. Nothing says what Stop stops.
-- It first took "saved twice" for a fault that duplicates frames.
-- "An outage has ended" stood beside a present fault. It is now held back while data are at risk, but still shows beside other warnings.
-- "CENTRE SILENT" is green, and reads as the beam centre. "The edge nodes do not save their results" sounds like a loss.
-- With the jet off, a large green "Better" stands beside 0.0 indexed a second.
-- With an edge node dead, the banner says only STALE. The minutes that the disks have left are in small print.
-- "Kept as far as there is room" is vague, and epoch, ledger0, standby and near misses are jargon.
+| It was confused by | Now |
+|---|---|
+| "Start it again" and "Bring back the link" did not say how | They name `beamloop up`, and whom to ask about the link |
+| Nothing said what Stop stops | The button reads "Stop motors", except on a phone. Its tooltip says that the detector goes on |
+| "Saved twice" sounded like a fault that duplicates frames | The question is "Are frames being saved?", and the answer speaks of copies |
+| "An outage has ended" stood beside a present fault | "Earlier, saving was at risk once" |
+| "CENTRE SILENT" was green, and read as the beam centre | "COMPUTE CENTRE SILENT", in yellow |
+| "The edge nodes do not save their results" sounded like a loss | It says that no frame is lost |
+| With the jet off, a large green "Better" stood beside 0.0 indexed a second | The verdict fades, and a line says that it rests on earlier frames. `status` has no such line, but lists the condition |
+| With an edge node dead, the banner said only STALE | It adds the title of a critical condition |
+| The minutes that the disks have left were in small print | They are in the answer's title |
+| "Kept as far as there is room" was vague | It names the two reasons for which they are not kept |
+| Epoch, ledger0, standby and near misses are jargon | The page explains the roles under its list of nodes, and epochs in a tooltip. The condition says what near misses are |
 
 ## Wrong guesses
 

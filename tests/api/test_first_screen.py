@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import beamloop
-from beamloop.api.conditions.documents import Answer, Event, Loss
+from beamloop.api.conditions.documents import Answer, Condition, Event, Loss
 from beamloop.api.documents import NodeReport
 from beamloop.model.results import Interval
 from beamloop.verdicts.explanation import TRY_ADVICE
@@ -47,6 +47,7 @@ def test_an_outage_is_plain_at_a_glance_moves_nothing_and_ends_with_what_was_los
     expect(page.locator("#saving.critical")).to_contain_text("No, new frames are not saved")
     expect(page.locator("#action.critical")).to_contain_text("No answer from edge1")
     expect(page.locator("#glimpse")).to_be_visible()
+    expect(page.locator("#freshness")).to_contain_text("New frames cannot be saved")
     expect(page).to_have_title(re.compile("^ACT NOW"))
     for answer in ANSWERS:
         expect(page.locator(answer)).to_be_in_viewport(ratio=1)
@@ -55,11 +56,24 @@ def test_an_outage_is_plain_at_a_glance_moves_nothing_and_ends_with_what_was_los
     assert glimpse["y"] + glimpse["height"] <= places[0]["y"] + 1
 
     outage = Event("outage", 1.7e9, 1.7e9 + 20, "Saving was at risk", loss=Loss(1234, 0))
-    aftermath = Answer("warning", "An outage has ended.", "1,234 frames of that time were not saved.")
+    aftermath = Answer(
+        "warning", "Earlier, saving was at risk once.", "1,234 frames of that time were not saved."
+    )
     tell(page, replace(situation_of(), past=(outage,), aftermath=aftermath))
     expect(page.locator("#aftermath")).to_contain_text("1,234 frames")
     expect(page.locator("#aftermath")).to_be_in_viewport(ratio=1)
     expect(page.locator("#past-events")).to_contain_text("1,234 frames were not saved")
+
+
+def test_the_verdict_fades_and_says_why_while_the_jet_is_off(beamline, page):
+    jet_off = Condition("jet_off", "warning", 1.7e9, "The jet has stopped", "", "")
+    tell(page, replace(situation_of(), conditions=(jet_off,)))
+    page.goto(beamline.urls[0])
+    expect(page.locator("#no-sample")).to_be_visible()
+    expect(page.locator("#headline")).to_have_css("filter", "grayscale(1)")
+    tell(page, situation_of())
+    expect(page.locator("#no-sample")).to_be_hidden()
+    expect(page.locator("#headline")).to_have_css("filter", "none")
 
 
 def test_a_past_event_is_kept_apart_until_it_is_acknowledged(beamline, client, page):

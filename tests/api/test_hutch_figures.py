@@ -33,7 +33,9 @@ def text_of(result, against):
 def test_the_terminal_names_the_indexer_and_shows_both_epochs_by_it():
     result, against = make_result(**WITHOUT_THE_LINK), make_result(hutch=sampled(0.14))
     text = text_of(result, against)
-    assert all(words in text for words in ("CENTRE SILENT", "indexed at the beamline", "812 hits sampled"))
+    assert all(
+        words in text for words in ("COMPUTE CENTRE SILENT", "indexed at the beamline", "812 hits sampled")
+    )
     assert "STALE" not in text
     assert next(line for line in text.splitlines() if "31.0%" in line).split()[1:4] == [
         "yield",
@@ -50,4 +52,4 @@ def test_the_page_names_the_indexer_and_keeps_the_yield_live(beamline, page):
     page.goto(beamline.urls[0])
     expect(page.locator("#basis")).to_contain_text("812 hits indexed at the beamline")
     expect(page.locator("#metrics .of-yield .value")).to_have_text("31.0%")
-    expect(page.locator("body:not(.frozen) #freshness")).to_contain_text("CENTRE SILENT")
+    expect(page.locator("body:not(.frozen) #freshness")).to_contain_text("COMPUTE CENTRE SILENT")

@@ -148,7 +148,7 @@ def test_a_ledger_that_is_slow_to_take_over_says_so():
         hutch.host.spawn(keep_asking())
         await restore_the_store_while_leading_is_slow(hutch, 0.3)
         await asyncio.sleep(1)
-        assert any("takeover: " in it for it in alarms)
+        assert "has held the lease for 2 s" in next(it for it in alarms if "takeover: " in it)
         assert not alarms[0] + alarms[-1]
 
     hutch.run(story)

@@ -17,7 +17,7 @@ STYLES = {"ok": "green", "info": "dim", "warning": "bold yellow", "critical": "b
 def answer_lines(situation: Situation) -> Iterator[Text]:
     saving, action = situation.saving, situation.action
     yield Text.assemble(
-        "Are frames saved twice?   ", (f"{saving.title}.", STYLES[saving.level]), f" {saving.detail}"
+        "Are frames being saved?   ", (f"{saving.title}.", STYLES[saving.level]), f" {saving.detail}"
     )
     if after := situation.aftermath:
         yield Text.assemble(" " * 26, (f"{after.title} {after.detail}", STYLES[after.level]))

@@ -79,7 +79,7 @@ def result_view(
         parts.append(Text(f" YIELD IS STALE: {why} ", "bold black on yellow"))
     elif centre_is_silent(result):
         why = f"it has indexed no hit of the last {result.remote.age_s:.0f} s"
-        parts.append(Text(f" CENTRE SILENT: {why} ", "bold black on yellow"))
+        parts.append(Text(f" COMPUTE CENTRE SILENT: {why} ", "bold black on yellow"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
     parts += [Text(so_far, "italic")] * bool(so_far)
     if result.verdict.detail and not of_trial:

@@ -29,7 +29,7 @@ def status(
     url: Url = None,
     as_json: Json = False,
 ) -> None:
-    """Show whether the last change helped, whether frames are saved twice, and whether anybody needs to act."""
+    """Show whether the last change helped, whether frames are being saved, and whether anybody needs to act."""
     from beamloop.api.client.client import connect
 
     if check:

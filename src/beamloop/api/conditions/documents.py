@@ -45,7 +45,7 @@ class Answer(Snapshot, frozen=True):
 
 
 class Situation(Snapshot, frozen=True):
-    saving: Answer  # Are frames being saved twice?
+    saving: Answer  # Are frames being saved?
     action: Answer  # Does anybody need to act? Its level is that of the worst condition.
     conditions: tuple[Condition, ...] = ()  # The most urgent comes first.
     past: tuple[Event, ...] = ()  # The newest events that nobody has acknowledged, newest first.

@@ -1,6 +1,6 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { worstLevel } from "./conditions.js";
+import { criticalTitle, worstLevel } from "./conditions.js";
 import { INDEXED_AT, SYMBOLS, angstrom, byId, changeText, clockTime, count, duration, element, factorText, figures, knobValue, newsText, percent, positionText, setText, withButtons } from "./page.js";
 import { now } from "./server.js";
 
@@ -29,14 +29,15 @@ export function showFreshness(held, heldS, { connected, trouble }) {
   const silent = !stale && kind === "steady" && state === "open" && remote.stale;
   const frozen = silent && figures(held.result).stale;
   let words = held ? `● LIVE · ${ageS.toFixed(1)} s old` : `NO RESULTS: ${trouble}`;
-  if (silent) words += ` · ⚠ CENTRE SILENT for ${duration(remote.age_s + heldS)}`;
+  if (silent) words += ` · ⚠ COMPUTE CENTRE SILENT for ${duration(remote.age_s + heldS)}`;
   if (frozen) words = `⚠ YIELD STALE: nothing indexed for ${duration(remote.age_s + heldS)}`;
   if (held && stale) {
     const why = !edge.coverage.included ? "no frames have arrived" : ageS > 2 * STALE_AFTER_S ? `the newest results are ${duration(ageS)} old` : "results are coming late";
-    words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${why}`;
+    words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${[why, criticalTitle()].filter(Boolean).join(" · ")}`;
   }
   document.body.classList.toggle("stale", stale);
   document.body.classList.toggle("unheard", stale && Boolean(held) && !connected);
+  document.body.classList.toggle("centre-silent", Boolean(silent));
   document.body.classList.toggle("frozen", Boolean(frozen));
   setText("freshness", words);
   document.title = `${{ critical: "ACT NOW · ", warning: "⚠ " }[worstLevel()] ?? ""}${stale ? "STALE" : frozen ? "YIELD STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;

@@ -1,4 +1,4 @@
-// Are frames being saved twice, and does anybody need to act? The API decides both, and gives the list of conditions.
+// Are frames being saved, and does anybody need to act? The API decides both, and gives the list of conditions.
 
 import { say } from "./commands.js";
 import { byId, clockTime, count, element, setText } from "./page.js";
@@ -17,6 +17,7 @@ let heardAt = now();
 let listed = "";
 
 export const worstLevel = () => (now() > heardAt + UNKNOWN_AFTER_S ? "unknown" : situation?.action.level);
+export const criticalTitle = () => (worstLevel() === "critical" ? situation.conditions[0].title : "");
 export const diskTimeLeftS = () => situation?.disk_time_left_s ?? null;
 
 export async function refreshConditions() {
@@ -41,6 +42,7 @@ export function showConditions() {
   if (!isUnknown && !situation) return;
   const { saving, action, aftermath, conditions = [] } = isUnknown ? OUT_OF_TOUCH : situation;
   const others = conditions.filter(({ severity }) => severity !== "info").length - 1;
+  byId("no-sample").hidden = !conditions.some(({ code }) => code === "jet_off" || code === "no_beam");
   showAnswer("saving", saving);
   showAnswer("action", action);
   setText("aftermath", aftermath ? `${aftermath.title} ${aftermath.detail}` : "", aftermath?.level ?? "");
