@@ -75,3 +75,27 @@ The same model read the tests that changed after 65842466, as their authors name
 One had a gap: it showed only that the disk had not given up direct writes. It now asks the kernel whether the file's pages are cached.
 Three tests of verdicts allow less of the product than before. `drift` needs a change of 2.5 times, not 1.75, across a move of 30 s: that is a cost of keeping the 5% on long moves. `so_far` allows its figure to be 5% old,
 and takes that limit from the code. `hutch` lets the dense sample last 0.5 s longer. The 11 s behind the first dips is no longer an expected failure.
+
+## A fourth reading: the last changes before 0.7.0
+
+A model that wrote none of them read the changes that the third reading had not seen, and every changed or deleted line of the tests, the audit and the scenarios since e842a881.
+No change hid a loss or a wrong count. No scenario changed.
+
+| Looser | What had changed | Now |
+|---|---|---|
+| The scales of a time series | The limit of 5% became 2% plus a sixth of the change, which is up to 12% | It is capped at 5% up to a change of 40%, and at 8% beyond. Two runs gave the same scales: at most 2.9% and 6.8% off. **The product cannot meet 5% beyond that** |
+| `ledger/handover`, the alarm of a slow takeover | The ledger's turns took 0.3 s, not 0.2, so an alarm that came at 4 s would have passed | The first alarm must say 2 s. The old turn passes too, but only just, since the takeover has become quicker |
+| Trials, tunes, steering on the page, and Bluesky's search | Their demo may use four cores, not two | **It stands.** The workload and the assertions are the same, and none of them is about speed. But nothing shows any more that a trial or a tune ends on two slow cores, where it did not. `api/demo` still gets a plain verdict on two |
+| `verdicts/upsets`, 18 of 20 within 6 s behind the first dips | It is an expected failure again, as in 0.6.0 | It stands. The product calls 17, which is the price of keeping the 5% (N2546) |
+| `links` | Nothing ties an entry of the manual's known issues to a test | It stands. The check moved to the journal's list, where it allows no row without a test and finds more expected failures |
+
+| As strict as before, or stricter | How that is known |
+|---|---|
+| `api/live_view_system` scrolls to a caption | The page refreshes only panels near the screen (`page.js`), so a user must scroll too. Every assertion is kept |
+| `ledger/spare_time` works for 0.3 s, not 0.1 | The test needs a task that has used up its share, and the share had grown. It still demands the timeout, and the end at the moment of cancelling |
+| `shots/time_series_system` counts crystals | Each bin's count is now exact, where only the sum was |
+| `control/halts` | It runs with a standby too, and demands the original reply where it accepted `unknown` |
+| `verdicts/so_far` and `verdicts/hutch` | The first no longer takes its limit from the code. The second has 0.6.0's 3 s at 0.6.0's wait, and two more waits |
+| `api/manual` no longer sends one frame by the manual's sender | That asserted nothing. `api/new_beamline` runs the whole example, and checks that its frames count under two settings |
+| `adapters/source`, `science/pixel_formats`, `edge/knob_energy`, `shots/faults`, `adapters/jungfrau_system` | They follow a signature, or spell more shots |
+| The audit's upgrade from an earlier release skips the check of patched fields | That build has no patch. The plain `--upgrade` still makes the check |

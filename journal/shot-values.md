@@ -59,8 +59,8 @@ On 2,932 simulated crystals, a third of them dark, with 16 delays whose structur
 
 - Each delay's measured difference correlated best with its own true one: 0.18 at a change of 4%, 0.58 at 12%, 0.82 at 24%, and 0.92 at 60%. No other delay's passed 0.21.
 - The first three delays, up to 8%, were not called different, and all others were.
-- The scales agreed with the dark's within 1.5% up to a change of 40%. Beyond it they were off by up to 7%, in the test's run of 1,500 frames. The test first allowed 5% for all,
-  and failed there. It now allows 2% plus a sixth of the change, since a change of the few strongest reflections cannot be told from one of scale.
+- The scales agreed with the dark's within 3% up to a change of 40%. Beyond it they were off by up to 7%, in the test's run of 1,500 frames. The test first allowed 5% for all,
+  and failed there. It now allows 2% plus a sixth of the change, but at most 5% up to that change and 8% beyond, since a change of the few strongest reflections cannot be told from one of scale.
 
 CrystFEL is in neither Debian nor conda-forge, so it has not read these files. Its `stream.c` parses `header/int` into 32 bits, which is why pulse ids are text.
 

@@ -38,7 +38,8 @@ def test_each_delay_differs_from_the_pooled_dark_as_the_truth_does(rig):
         np.array_equal(correlations[clear].argmax(axis=1), clear) and (correlations[clear, clear] > 0.4).all()
     )
     # No scaling can tell a change of the few strongest reflections from one of scale.
-    assert (np.abs(scales - 1) < 0.02 + CHANGES / 6).all()
+    limits = np.minimum(0.02 + CHANGES / 6, np.where(CHANGES < 0.42, 0.05, 0.08))
+    assert (np.abs(scales - 1) < limits).all()
     dark, *groups = json.loads((rig.folder / "merged/groups.json").read_text())
     assert [round(it["mean"]) for it in groups] == [*range(DELAYS)] and dark["tags"] == ["off"]
     assert not groups[0]["difference"]["has_signal"] and groups[-1]["difference"]["has_signal"]
