@@ -100,7 +100,9 @@ class IndexingWatch:
         elif not dispatch["slots"]:
             advice = "No worker is connected. Start one."
         elif dispatch["outcomes_unsaved"]:
-            advice = "The workers answer, but the edge nodes cannot store the answers. No frame is lost by that."
+            advice = (
+                "The workers answer, but the edge nodes cannot store the answers. No frame is lost by that."
+            )
         else:
             advice = "The workers do not answer. Check their logs, or restart them."
         return f"indexing: {self._waiting:,} hits wait, and none has been indexed for {stalled_s:.0f} s. {advice}"
