@@ -142,8 +142,8 @@ class Procedure:
                 if slices.closed:
                     raise Refused(
                         f"Epoch {self._epoch} has ended early, so nothing was measured. Commissioning needs one "
-                        "series of the detector throughout, whose frames come on time, and nobody else may steer "
-                        "meanwhile."
+                        "series of the detector throughout, with a frame counter and motors that answer on time, and "
+                        "nobody else may steer meanwhile. `beamloop log` may say what happened."
                     )
                 if slices.total > had:
                     had, deadline_s = slices.total, time.monotonic() + SILENT_S
