@@ -22,6 +22,7 @@ SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. I
 SEEDS += [ROWS_FROM + 11]  # A node dies and is retired while its partner is still writing.
 SEEDS += [7100193]  # Every archive node comes back empty after the edge has repaired archived batches.
 SEEDS += [GATEWAY_SEEDS[1]]  # The gateway fails, and its counter gains.
+SEEDS += [570011]  # The counter forgets a series whose last frame is never sent.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -50,8 +50,22 @@ def _gaps(record: Record) -> Iterator[str]:
     owners = np.zeros(len(record.truth), int)
     for result in record.final:
         owners[record.span(result)] += 1
-    for row in np.flatnonzero(owners != 1):
+    for row in np.flatnonzero((owners != 1) & ~_unknowable(record)):
         yield f"frame {record.truth['run'][row]}/{record.truth['frame'][row]} is in {owners[row]} epochs"
+
+
+def _unknowable(record: Record) -> np.ndarray:
+    """The frames at the end of a series that the counter forgot, if they were never sent. Nothing tells of them.
+
+    The series' last epoch must then give no fraction, which is how it says that its length is not known.
+    """
+    truth, unknowable = record.truth, np.zeros(len(record.truth), bool)
+    if any(fault["kind"] == "forget" for fault in record.faults):
+        last_epochs = {it["run"]: it for it in sorted(record.final, key=lambda it: it["first_frame"])}
+        for run, last in last_epochs.items():
+            if last["end_frame"] is not None and last["edge"]["coverage"]["fraction"] is None:
+                unknowable |= (truth["run"] == run) & (truth["frame"] >= last["end_frame"]) & ~truth["sent"]
+    return unknowable
 
 
 def _mixed(scenario: Scenario, record: Record) -> Iterator[str]:
