@@ -22,3 +22,5 @@ Refusing every table while a node is silent would have been simpler, but one dea
 
 **What is left.** In those two cases, a table that is narrowed by `first_frame` or `end_frame` can still lack as many frames as the rest of its epoch has missing.
 Values from `add_values` that only the silent nodes have read as missing. A map says how many frames it has read, and is not refused.
+
+A table that is refused after its first piece has been sent ends with a broken connection, and with a traceback in the API's log. The client then raises `Unreachable` without the nodes' names, and never returns the short table.

@@ -15,5 +15,6 @@ A frame usually arrives just before its watermark, so it was taken to be prompt,
 
 **Test.** `test_frames_that_a_gateway_counts_late_do_not_pass_for_fresh` in `tests/ledger/test_glimpses.py`. Before the fix, frames that were 4 s late had an age of 0.01 s.
 
-**What is left.** A gateway that has just restarted does not know of its backlog until it has read from it. Until its next reading reaches the ledger, a glimpse is only as old as that restart: 2.1 s where 8.2 s was true.
+**What is left.** A gateway does not know of a backlog until it has read from it, as after its restart, or after the stream has stood still. Until its next reading reaches the ledger, a glimpse of those frames is too young.
+We saw 2.1 s where 8.2 s was true, and once 0.6 s where 6.0 s was. That lasted about a second at most, except in an outage of the store.
 That is of one kind with the known issue of a series that is late from its start.

@@ -510,3 +510,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2743](N2743-a-glimpse-took-a-late-gateways-frames-for-fresh.md) | 2 | fixed |
 | [N2780](N2780-a-backlog-of-short-series-never-cleared.md) | 2 | fixed |
 | [N2781](N2781-a-busy-ledger-never-gave-the-whole-history.md) | 3 | fixed |
+| [N2744](N2744-a-split-stay-was-judged-against-the-wrong-epoch.md) | 2 | fixed |

@@ -234,3 +234,20 @@ def test_frames_that_were_resent_long_after_their_capture_are_never_called_missi
         await hutch.finish()
 
     hutch.run(story)
+
+
+def test_a_move_whose_stay_was_split_is_judged_only_against_the_setting_before_it():
+    """The second part takes over the move, so its reference lies before the epoch that precedes it."""
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 8, 0.3)
+        hutch.change()
+        hutch.epochs[-1] = replace(hutch.epochs[-1], setting=hutch.epochs[-2].setting)
+        await asyncio.sleep(1.5)
+        before = len(hutch.commits) - 1
+        await wipe_ledger(hutch)
+        await until_read(hutch)
+        assert {head.current.verdict.against for _, head in hutch.commits[before:]} == {1}
+
+    hutch.run(story)

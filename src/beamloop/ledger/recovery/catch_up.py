@@ -47,6 +47,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
+from beamloop.verdicts.jet.upset import BRIEF_S
 
 log = logging.getLogger(__name__)
 
@@ -350,10 +351,14 @@ class CatchUp:
         return not (lacking["included"] or lacking["disputed"] or (same_version and lacking["refined"]))
 
     def _has_reference(self, number: int) -> bool:
-        """Whether the epoch that this one is compared with is read, at least near its end."""
+        """Whether the epoch that this one is compared with is read, at least near its end.
+
+        It may take over the move of a brief epoch, and is then compared with the one before that.
+        """
         join, judge = self._join, self._ledger_state.judge
         if join.entries_by_epoch[number].epoch.kind != "steady":
             return True
+        has_passed_one = False
         for epoch_entries in (join.entries_by_epoch[n] for n in range(number - 1, -1, -1)):
             if epoch_entries.epoch.kind != "steady":
                 continue
@@ -365,7 +370,9 @@ class CatchUp:
                     return False
                 judge.review.catch_up(earlier)
             if epoch_entries.totals["usable"]:
-                break
+                if has_passed_one or epoch_entries.captured >= BRIEF_S * epoch_entries.rate_hz:
+                    break
+                has_passed_one = True
         return True
 
 
