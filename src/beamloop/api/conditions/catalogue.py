@@ -17,7 +17,7 @@ class Kind(NamedTuple):
     action: str
     # A regular expression for the start of the nodes' alarms and the results' warnings that raise it.
     raised_by: str = ""
-    saving: str = ""  # If it puts data at risk: the answer to "Are frames being saved twice?".
+    saving: str = ""  # If it puts data at risk: the answer to "Are frames being saved?".
     explained_by: tuple[str, ...] = ()  # It is left out while one of these conditions holds.
     steady_s: float = STEADY_S  # It begins and ends once its cause has been there, or gone, for so long.
 
@@ -25,6 +25,8 @@ class Kind(NamedTuple):
 _UNHARMED = "Saved frames are safe."
 _NOTHING = "Nothing, unless it surprises you."
 _SUPPORT = "If it lasts, call the beamline's computing support."
+_START = "Check that its machine is on, and run `beamloop up` there."
+_KEPT = "They are kept as near misses, unless a sender is overloaded or an edge disk is half full."
 
 
 def _note(title: str, data: str, action: str, raised_by: str = "") -> Kind:
@@ -59,7 +61,7 @@ KINDS = {
         "critical",
         "A disk will soon be full",
         "Nothing is lost yet. Once the disks are full, new frames are lost.",
-        "Bring back the link to the archive, or free space on that disk. Otherwise lower the frame rate.",
+        "Lower the frame rate, or free space on that disk. Ask computing support to check the link to the archive.",
         "disk: It will be full",
         saving="Yes, but not for long",
     ),
@@ -75,8 +77,8 @@ KINDS = {
     "edge_down": Kind(
         "warning",
         "A node that saves frames is down",
-        "Nothing is lost. New frames are saved twice. Those on the missing node are being copied again.",
-        f"Start it again, and stop no other. {_SUPPORT}",
+        "Nothing is lost. New frames still get two copies. Those on the missing node are being copied again.",
+        f"{_START} Stop no other node. {_SUPPORT}",
         "copies: No other node",
         saving="Yes, but some have one copy",
         explained_by=("not_saving",),
@@ -117,12 +119,12 @@ KINDS = {
         "warning",
         "A node does not answer",
         "Frames are saved without it. Results may be late if it has no standby.",
-        f"Start it again. {_SUPPORT}",
+        f"{_START} {_SUPPORT}",
     ),
     "archive_unreachable": Kind(
         "warning",
         "The archive is not taking frames",
-        "Frames are saved twice at the beamline, but its disks fill up meanwhile.",
+        "The beamline keeps two copies of each frame, but its disks fill up meanwhile.",
         f"Check the link to the compute centre, and the archive nodes. {_SUPPORT}",
         "link: ",
         explained_by=("not_saving", "edge_down"),
@@ -150,7 +152,7 @@ KINDS = {
     "threshold": Kind(
         "warning",
         "The threshold or mask rejects most hits",
-        "The rejected frames do not count as hits. They are kept as far as there is room, and can be exported.",
+        f"The rejected frames do not count as hits. {_KEPT} Kept ones can be exported.",
         "Put the threshold or the mask back, as in `beamloop steer min_peaks=12`.",
     ),
     "no_hits": Kind(
@@ -267,7 +269,7 @@ KINDS = {
     )._replace(explained_by=("jet_off", "no_beam"), steady_s=STEADY_S),
     "near_misses": _note(
         "The threshold or mask rejects some hits",
-        "Those frames are kept as far as there is room.",
+        f"Those frames do not count as hits. {_KEPT}",
         _NOTHING,
         "near misses: ",
     )._replace(explained_by=("threshold",)),
