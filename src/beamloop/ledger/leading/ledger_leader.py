@@ -25,10 +25,12 @@ from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater, progress_in
+from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.ledger.recovery.catch_up import CatchUp
 from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.ledger.upkeep.single_copies import SingleCopies
 from beamloop.model.records import Kind
+from beamloop.net.calls import Router
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -71,6 +73,7 @@ class LedgerLeader:
         self._history = history
         self._dispatcher = dispatcher
         self._edge_log = edge_log
+        self._searching = SpareTime(host, Router())  # A search for the best setting may take minutes.
         self._saver = ResultSaver(host, ledger_state, high_water, edge_log)
         self._publisher = Publisher(ledger_state, high_water, self._saver, address, host)
 
@@ -107,7 +110,7 @@ class LedgerLeader:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
                 tasks.create_task(self._take_over_recent_epochs())
-                tasks.create_task(self._ledger_state.judge.best.keep_searching())
+                tasks.create_task(self._searching.run(self._ledger_state.judge.best.keep_searching()))
                 tasks.create_task(self._saver.run(self._publisher.note_saved, self._publisher.is_due))
                 await self._keep_publishing(lease)
         finally:
