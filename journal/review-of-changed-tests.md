@@ -87,6 +87,7 @@ No change hid a loss or a wrong count. No scenario changed.
 | `ledger/handover`, the alarm of a slow takeover | The ledger's turns took 0.3 s, not 0.2, so an alarm that came at 4 s would have passed | The first alarm must say 2 s. The old turn passes too, but only just, since the takeover has become quicker |
 | Trials, tunes, steering on the page, and Bluesky's search | Their demo may use four cores, not two | **It stands.** The workload and the assertions are the same, and none of them is about speed. But nothing shows any more that a trial or a tune ends on two slow cores, where it did not. `api/demo` still gets a plain verdict on two |
 | `verdicts/upsets`, 18 of 20 within 6 s behind the first dips | It is an expected failure again, as in 0.6.0 | It stands. The product calls 17, which is the price of keeping the 5% (N2546) |
+| The checker of "every frame lies in exactly one epoch" | It excuses frames that were never sent, at the end of a series that the counter forgot, if the last epoch gives no fraction | It stands, since nothing tells the pipeline of such a frame. It excused any run of such a story, and now only those that had ended when the counter forgot |
 | `links` | Nothing ties an entry of the manual's known issues to a test | It stands. The check moved to the journal's list, where it allows no row without a test and finds more expected failures |
 
 | As strict as before, or stricter | How that is known |

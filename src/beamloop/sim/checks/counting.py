@@ -60,11 +60,13 @@ def _unknowable(record: Record) -> np.ndarray:
     The series' last epoch must then give no fraction, which is how it says that its length is not known.
     """
     truth, unknowable = record.truth, np.zeros(len(record.truth), bool)
-    if any(fault["kind"] == "forget" for fault in record.faults):
-        last_epochs = {it["run"]: it for it in sorted(record.final, key=lambda it: it["first_frame"])}
+    last_epochs = {it["run"]: it for it in sorted(record.final, key=lambda it: it["first_frame"])}
+    for forgot_t in (fault["until_t"] for fault in record.faults if fault["kind"] == "forget"):
         for run, last in last_epochs.items():
-            if last["end_frame"] is not None and last["edge"]["coverage"]["fraction"] is None:
-                unknowable |= (truth["run"] == run) & (truth["frame"] >= last["end_frame"]) & ~truth["sent"]
+            own = truth["run"] == run
+            has_no_length = last["end_frame"] is not None and last["edge"]["coverage"]["fraction"] is None
+            if has_no_length and (truth["t"][own] <= forgot_t).all():
+                unknowable |= own & (truth["frame"] >= last["end_frame"]) & ~truth["sent"]
     return unknowable
 
 
