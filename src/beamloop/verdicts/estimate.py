@@ -33,7 +33,7 @@ _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
 _OF_A_MOVE = np.array([(0.07, 0, 0.2), (0.41, 0.5, 0.2), (0.34, 1, 0.17), (0.14, 3.2, 0.9), (0.04, 0, 3)])
 # A jet that a move has disturbed seldom fakes a twofold change. So a wary test asks for more before it calls less.
 _OF_A_LARGE_MOVE = _OF_A_MOVE.copy()
-_OF_A_LARGE_MOVE[:3, 0] = 0.028, 0.164, 0.425
+_OF_A_LARGE_MOVE[:3, 0] = 0.028, 0.164, 0.391
 _AIMS = {"anywhere": _ANYWHERE, "moves": _OF_A_MOVE, "large moves": _OF_A_LARGE_MOVE}
 REVERSED_WEIGHT = 0.03  # The most that may be feared of a change in the other direction than is called.
 IDLE_SHARE = 1 / 3  # Of the moves are taken to change nothing, where a chance is given.

@@ -43,7 +43,7 @@ _DECAYS = dict.fromkeys([0.015, 0.04, 0.1], (0.01, 0.1, 0.04)) | {
 }
 # Those that outlast the bound: a guess, a declaration that may be too short, or a measurement.
 _BEYOND_A_GUESS = {0.75: (0.002, 0.1, 0.015), 1.5: (0.0005, 0.15, 0.0025)}
-_BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.7, 0.005), 5.0: (0.0001, 0.1, 0.001)}
+_BEYOND_A_DECLARATION = {0.75: (0.05, 0.06, 0.06), 2.5: (0.001, 0.7, 0.005)}
 _BEYOND_A_MEASUREMENT = {0.75: (0.02, 0.03, 0.03)}
 _SWELLS = dict.fromkeys([0.12, 0.23, 0.35], (0.002, 0.1, 0.1))  # By the time of their peak, likewise.
 _SWELLS_BEYOND_A_DECLARATION = dict.fromkeys([0.6, 1.2], (0.001, 0.02, 0.002))
