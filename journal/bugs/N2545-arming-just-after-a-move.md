@@ -1,6 +1,6 @@
 # N2545: arming a running detector just after a move can leave it without a verdict
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that ran a stepping program on real processes.
 
@@ -9,6 +9,7 @@ gave 10 of 10, all within 0.9 s of the command. Moving, waiting for that, and th
 
 **Cause.** The move is judged on the few frames before the series ended. The next epoch has the same setting, and is judged against those few.
 
-**Fix.** None. Consecutive epochs at one setting would have to be one stay. `compare` judges the long epoch against the one before the move.
+**Fix.** If the epoch after a move lasts under 1.2 s and the next has the same setting, the next is judged against the epoch before the move too. Its wait starts again with its own first frame.
+A series that ends later than that, but before the verdict, still leaves the move without one. `compare` judges the long epoch against the one before the move.
 
-**Test.** `tests/verdicts/test_open_limits.py::test_a_move_is_judged_although_the_detector_is_armed_anew_just_after_it` is an expected failure.
+**Test.** `tests/verdicts/test_arming.py`. The stepping program was not run again on real processes.
