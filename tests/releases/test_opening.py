@@ -8,12 +8,14 @@ them. That of 0.2.2 has open segments, and a checkpoint that lacks the last epoc
 manual knob, and epochs that were indexed again with a corrected cell. That of 0.4.0 is a drill's, with two ledgers, a
 mask, signed batches and missing frames in every epoch. That of 0.5.0 has pixel format 2, several segments in each log,
 a tune and a stretch that is left out. That of 0.6.0 has a register of runs, the agents' notes of halts, `data.uses` and
-a turn by hand.
+a turn by hand. That of 0.7.0, from write_folder.py, has near misses, values of each shot, a logbook, and so many epochs
+that the oldest are packed in the store, and have their results only in the log and in the ledger's file.
 """
 
 import asyncio
 import hashlib
 import json
+import math
 import shutil
 import subprocess
 import sys
@@ -25,6 +27,7 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
+import beamloop
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.supervisor import Supervisor
@@ -32,6 +35,10 @@ from beamloop.storage.offline import read_folder
 from tests.api.support import wait_until
 
 RELEASES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+# The tests of exporting leave out the folder with hundreds of epochs. It is slow to export, and has no hits in epoch 0.
+in_short_folders = pytest.mark.parametrize(
+    "folder", [it for it in RELEASES if "0.7.0" not in it.name], ids=lambda path: path.name, indirect=True
+)
 
 
 @pytest.fixture(params=RELEASES, ids=lambda path: path.name)
@@ -78,8 +85,21 @@ def exported_hits(folder):
                 for name in ("peakXPosRaw", "peakYPosRaw", "peakTotalIntensity"):
                     parts.append(peaks[name][event, : peaks["nPeaks"][event]].astype("<f4"))
                 digest = hashlib.sha256(b"".join(part.tobytes() for part in parts)).hexdigest()
-                hits[str(frame)] = [ours["epoch"][()], ours["n_crystals"][event], digest]
+                hits[str(frame)] = [int(ours["epoch"][()]), int(ours["n_crystals"][event]), digest]
     return hits
+
+
+def shots_of(client):
+    """The values of the first epochs' frames. A missing one is None."""
+    table = client.frames(range(10))
+    delays_ps = [None if math.isnan(it) else it for it in table["delay_ps"].tolist()]
+    return {"frame": table["frame"].tolist(), "pulse_id": table["pulse_id"].tolist(), "delay_ps": delays_ps}
+
+
+def logbook_of(client):
+    """Without what a later release may put in other words. Past conditions are not kept in the logs."""
+    entries = (it for it in client.logbook(1000) if it.kind != "condition")
+    return [[it.unix_s, it.kind, it.text if it.kind == "note" else it.why] for it in entries]
 
 
 def test_every_log_holds_every_frame(folder, expected):
@@ -123,7 +143,9 @@ def test_a_cluster_serves_recounts_and_exports_the_same(folder, expected, lost):
             results = reply.json() if reply.is_success else []
             return [facts(result) for result in results if result["edge"]["coverage"]["captured"]]
 
-        wait_until(lambda: served() == list(map(facts, expected["results"])))
+        wait_until(
+            lambda: served() == list(map(facts, expected["results"])), 60 + len(expected["results"]) // 5
+        )
         for request, reply in expected["commands"]:
             assert http.post("commands", json=request).json().items() >= reply.items()
         assert http.get("frames/1/200").json()["state"] == "included"
@@ -134,8 +156,13 @@ def test_a_cluster_serves_recounts_and_exports_the_same(folder, expected, lost):
         assert [(it["included"], it["indexed"]) for it in recounts] == [
             (it["edge"]["coverage"]["included"], it["remote"]["indexed"]) for it in expected["results"]
         ]
-        run(folder, "export")
+        run(folder, "export", *["--near-misses"] * ("near_misses" in expected))
         assert exported_hits(folder / "export") == expected["hits"]
+        assert exported_hits(folder / "export/near_misses") == expected.get("near_misses", {})
+        if "shots" in expected:
+            with beamloop.connect(f"http://{http.base_url.netloc.decode()}") as client:
+                assert shots_of(client) == expected["shots"]
+                assert logbook_of(client) == expected["logbook"]
 
     async def serve():
         async with Supervisor(folder / "cluster.toml") as supervisor:
@@ -152,6 +179,7 @@ def test_a_cluster_serves_recounts_and_exports_the_same(folder, expected, lost):
 
 
 @pytest.mark.system
+@in_short_folders
 def test_an_export_by_several_processes_gives_the_same(folder, expected):
     script = (
         "from beamloop.adapters.export import helpers, source; from beamloop.cli.main import main\n"
@@ -166,6 +194,7 @@ def test_an_export_by_several_processes_gives_the_same(folder, expected):
 
 
 @pytest.mark.system
+@in_short_folders
 def test_a_stream_is_never_left_beside_the_pixels_of_other_hits(folder):
     run(folder, "export", "--epoch", "0")
     run(folder, "export", "--epoch", "0", "--no-pixels")
