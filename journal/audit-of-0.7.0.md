@@ -100,4 +100,17 @@ The checker was changed in three ways after a run had shown it to be wrong. It a
 
 ## The scripts of earlier bugs
 
-These are still running.
+Each script shows one bug of an earlier release from outside. They ran one or two at a time on four cores each, which the runs above shared, at dd5ae5bc and later commits.
+
+| Subject | Scripts | Pass | The others |
+|---|---|---|---|
+| Facilities' files | 9 | 9 | |
+| Users' mistakes | 5 | 5 | |
+| Saving | 2 | 2 | One only after its `Kind.WITNESS` was renamed to `Kind.CONTROL_LOG` |
+| Histories of faults | 17 | 15 | N632, which is open, and N601, which is a limit |
+| Clusters | 15 | 14 | N624, which is open |
+| Counting | 23 | 18 | One passes only once its knob `sample` has the `lag_s` that is now required. Two failed in their set-up on full cores, for want of a fresh result. Three were not run |
+
+The script that runs DIALS had timed out before. It passed in 278 s on these cores. Of that, beamloop took under a minute, and DIALS the rest, mostly to index and integrate 30 stills on the two processes that the script gives it.
+
+**Not run:** the scripts on answers, connectors, copies, crashes, field data, files, formats, frames, merging, motors, operating, outages, reviews, shifts, steering, storage, stress and upkeep.
