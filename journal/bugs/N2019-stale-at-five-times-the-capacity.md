@@ -1,6 +1,6 @@
 # N2019: results are stale at five times the capacity
 
-**State.** Fixed in part: at twice the capacity, but not at five times.
+**State.** Fixed in part: at twice the capacity on quiet cores, but not at five times.
 
 **Rank.** 2
 
@@ -34,6 +34,9 @@ A shared call takes at most 40 ms. [The lane's entry](../the-lane-at-the-limit.m
 The last rate is near the declared one, so that has another cause, which was not traced. Two things would explain part of it. This case's results are 0.5 s old at rest, which leaves no room for
 a period of 0.36 s and the 0.18 s that a stretch then takes. And its two lanes are offered 1,550 blocks a second on two cores that three nodes share, which costs their event loops much of those cores.
 A drill with the true `rate_hz` and a younger result is fresh 99.4% of the time at over four times its capacity.
+
+**A second cause.** The busier lane spent nine tenths of its time on taking and hashing blocks that it never reduced. It now sheds those unhashed, and saves about as much at five times as at twice.
+The case is still stale, for 62% of the time at twice the capacity and 96% at five times, in one run on slow cores of a busy host. [The entry](../lanes-that-share-their-cores.md#five-times-the-capacity) says why.
 
 **Test.** `tests/edge/test_overload.py::test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared`, and
 `tests/ledger/test_freshness.py::test_the_fifty_milliseconds_are_those_of_a_detector_that_is_slower_than_declared`.
