@@ -1,4 +1,4 @@
-# Measurements of releases 0.2.2 to 0.5.0, run by run
+# Measurements, run by run
 
 The manual's [performance page](../docs/reference/performance.md) has the newest figure for each claim. This entry keeps the runs behind those, and the older ones.
 
@@ -12,6 +12,20 @@ after `make setup`. Rows of real data need `--real FOLDER`, with the files that 
 | Quiet | 32 cores of either kind, likewise |
 | Busy | 32 cores, shared with other work. Times there are up to twice their best |
 | Cluster | Machines of up to 8 cores on shared hosts, about 100 MB/s apart. Each lane ran on its edge machine, and died with it |
+
+## Release 0.7.0
+
+### The saving path, at c62e169b
+
+0.6.0 and this build took turns on a quiet Zen 3, in runs of 6 to 15 s.
+
+| | 0.6.0 | c62e169b | Target |
+|---|---|---|---|
+| `storage.pixel_path` on 12 cores, hits/s | 206; 251; 272 | 461; 539; 569 | 750: **missed** |
+| The same, CPU ms a hit | 22 to 25 | 20 to 21 | 14: **missed** |
+| The same, seconds that the archive fell behind | 1.1 to 1.3 | 0.6 to 1.2 | 2: met |
+| 8 cores with 375 hits/s offered, two runs | Not run | All saved; p99 271 and 321 ms | 250 ms: **missed** |
+| `system.whole_machine --shares 0.8`, one run | It did not end | 7,314 saved of 9,290; viewer p99 639 ms | All, and 150 ms: **missed** |
 
 ## Release 0.5.0
 
