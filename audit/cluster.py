@@ -46,7 +46,10 @@ class Cluster(Site):
         (folder / "logs").mkdir()
         super().__init__(folder)
         self.processes, self.retired, self._options = {}, set(), options
-        self.builds, self.second_build = {}, second_build(folder, options) if options.upgrade else None
+        self.builds, self.second_build = (
+            {},
+            second_build(folder, not options.upgrade_from) if options.upgrade else None,
+        )
 
     def enlist(self, name):
         """Gives a node that is in no file an address. Returns the options that `cluster add` needs for it."""

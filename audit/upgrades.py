@@ -69,10 +69,10 @@ PATCHES = [
 ]
 
 
-def second_build(folder, options):
+def second_build(folder, patched=True):
     """Returns the folder to put on Python's path."""
     package = Path(importlib.util.find_spec("beamloop").origin).parent
-    if options.upgrade_from:
+    if not patched:
         return package.parent
     copy = shutil.copytree(package, folder / "second-build" / "beamloop")
     for kernels in list(
