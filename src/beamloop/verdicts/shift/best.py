@@ -32,7 +32,8 @@ _NEAR = np.array([side * distance for distance in range(1, _FIRST_TRIED + 1) for
 
 NEWEST_CONTENDERS, HIGHEST_CONTENDERS = 1000, 64
 _MOST_OUTCOMES = 10_000  # When full, the older half is forgotten.
-EVIDENCE_WORK = 100  # Of unpacking or comparing evidence, in units of about 5 microseconds.
+EVIDENCE_WORK = 100  # Of unpacking evidence, in units of about 5 microseconds.
+COMPARISON_WORK = 500  # Of comparing two epochs on both routes.
 _LOOK_WORK, _RIVALS_A_WORK, _MOST_AT_ONCE = 20, 20, 8192
 
 _Outcome = Literal["wins", "undecided", "does not win"]
@@ -212,7 +213,7 @@ class Ranking:
             is_open = verdict.yield_ == "undecided" and yields is not None
             outcome: _Outcome = "wins" if wins else "undecided" if is_open else "does not win"
             known = self._outcomes[rival, number] = basis, outcome
-            yield EVIDENCE_WORK
+            yield COMPARISON_WORK
         yield 3
         return known[1]
 
