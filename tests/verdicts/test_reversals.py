@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from beamloop.config.instrument import KnobConfig
+from beamloop.verdicts.shift.knob_memory import KnobMemory, Move
 from benchmarks.verdicts.cases import ODD_TRUST
 from benchmarks.verdicts.watch import play
 from tests.ledger.entries_by_epoch import GRID, calm_review
@@ -92,3 +94,13 @@ def test_a_step_that_undoes_nothing_makes_nobody_wait():
     stay(review, 0, level(0.1, 15))
     stay(review, 1, np.r_[level(0.1, 2), level(0.05, 10)])
     assert called_s(review, 2, level(0.15, 3)) < 2
+
+
+@pytest.mark.parametrize(
+    ("others", "waits"), [([], True), ([Move(15, True, 6.0, rose=True, chance=0.2)], False)]
+)
+def test_a_doubtful_return_is_put_down_to_a_declared_knob_unless_another_went_the_other_way(others, waits):
+    memory = KnobMemory({"knob": KnobConfig(upset_s=1.2)})
+    moves = [*[Move(15, True)] * 6, Move(15, True, 7.0, chance=0.05), *others]
+    memory.learn({"knob": dict(enumerate(moves))})
+    assert memory.upset_s(["knob"], 99) == (7.0 if waits else 1.2)

@@ -40,6 +40,8 @@ EXCESS_RETURNS = 0.75
 # Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
 # knob that cannot touch the jet, and less of one whose declared wait may be far too short.
 RARE_RETURNS, RARE_WITHOUT_TOUCH, RARE_IF_DECLARED = 0.1, 0.01, 0.18
+# Drift undoes rises and falls alike. So it takes still less while all that knob's returns have gone one way.
+RARE_IF_ONE_WAY = 0.4
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
@@ -136,7 +138,10 @@ class KnobMemory:
         newest = epochs[max(end - REMEMBERED_MOVES, first) : end]
         declared_s = None if knob == NO_KNOB else self._declared_s(knob)
         rare = RARE_RETURNS if declared_s is None else RARE_IF_DECLARED if declared_s else RARE_WITHOUT_TOUCH
-        shown_s = _longest_shown_s(tuple(self._moves[knob][number] for number in newest), rare)
+        moves = tuple(self._moves[knob][number] for number in newest)
+        if declared_s and len({move.rose for move in moves if move.held_s}) == 1:
+            rare = RARE_IF_ONE_WAY
+        shown_s = _longest_shown_s(moves, rare)
         last_lacking, forgotten_s = self._forgotten.get(knob, (-sys.maxsize, 0.0))
         return max(shown_s, forgotten_s) if epoch <= last_lacking else shown_s
 
