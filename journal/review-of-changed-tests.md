@@ -100,3 +100,5 @@ No change hid a loss or a wrong count. No scenario changed.
 | `api/manual` no longer sends one frame by the manual's sender | That asserted nothing. `api/new_beamline` runs the whole example, and checks that its frames count under two settings |
 | `adapters/source`, `science/pixel_formats`, `edge/knob_energy`, `shots/faults`, `adapters/jungfrau_system` | They follow a signature, or spell more shots |
 | The audit's upgrade from an earlier release skips the check of patched fields | That build has no patch. The plain `--upgrade` still makes the check |
+| `ledger/dispatch` keeps the log down for 30 s, not 5, and `ledger/history` has near misses | Both ask more. `ledger/advice` follows a signature, and `api/workers` a longer sentence |
+| `releases/opening` waits 0.2 s longer for each epoch | That serves the new folder with its many epochs. It is a time-out, not a limit on speed, and the test compares more than before |
