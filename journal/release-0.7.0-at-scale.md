@@ -49,3 +49,40 @@ ledger's machine, etcd waited three times as long for a core as it ran, and the 
 **In the ten minutes,** the lane whose host took nothing saved every frame, on 4.5 cores. The worst saved 43%, and its host took about 29%. Of the 3,113,910 counted hits, 21,026 lost their pixels
 before they were acknowledged, and were listed. All the others had two copies. The archive had all but one lane's, which showed [a bug](bugs/N2820-a-starved-archive-node-keeps-its-share.md).
 Eleven archive disks filled, and the other nodes took over their streams.
+
+## The three failures together, and 35.7 kHz, on Zen 4
+
+The second set of 16 had Zen 4 cores. The code was 623e4051, and the drill `scenarios/surge.toml`, with 16 workers on eight machines. *Counted* is the share of the surge's frames, on the 15 live lanes, that have a saved row.
+The targets are 99.9% counted, 99% fresh, and each verdict within 3 s. **No run met all three, and no run lost an acknowledged frame.**
+
+| Run | Seed | Counted | Fresh | Verdicts, s | The hosts took: of the instrument's machine; of the worst edge machine | Lanes that saved everything |
+|---|---|---|---|---|---|---|
+| Small hits | 48113 | 98.8% | 88.7% | 2.1, **4.0**, 1.7 | 52%; 41% | 14 of 15 |
+| | 48120 | 98.5% | 83.3% | 1.9, 1.9, 1.8 | 50%; 46% | 14 |
+| | 48127 | 98.4% | 86.1% | 2.2, 2.2, 1.7 | 54%; 53% | 14 |
+| Full hits | 48113 | 92.7% | 46.9% | 2.6, **6.0**, 2.0 | 51%; 36% | 9 |
+| 35.7 kHz at 10% small hits, on all 16 lanes | 904 | 69.6% | 40.5% | **5.8** | 52%; 47% | 1 of 16 |
+| Small hits, after we replaced those two machines | 48113 | 99.8% | 91.5% | 2.4, **3.6**, 2.3 | 3%; 28% | 14 |
+| | 48120 | 97.1% | 91.8% | 1.7, 2.0, 1.9 | 3%; 32% | 11 |
+| The same with e842a881, from before this release's last fixes | 48120 | 97.5% | 75.8% | 2.1, 2.3, 1.8 | 7%; 33% | 13 |
+
+With small hits, every counted hit reached the archive twice. With full hits, 22% kept their pixels twice, and 45% lost them before they were acknowledged. The edge machines then sent 90 MB/s each, which is about
+what the network carries, but only about 55 of those were second copies. Six of the first seven runs also failed the check on transitions, with up to 0.35 s of settled frames where 0.15 are allowed.
+The runs with full hits and at 35.7 kHz failed the check on backfill too, because epochs were not yet final when the drill ended. One hit was then still to be indexed.
+
+**We guessed that the instrument's machine made the results stale,** since its host took half of its time, and it serves the frame counter. So we replaced it, and the worst edge machine. That took the age at rest
+from 0.55 to 0.40 s, but the share of fresh time only from 86 to 92%. **We then feared that the last fixes had cost freshness,** because [the third table](where-the-time-goes.md) had 100%. The older code did worse on these machines.
+What remains is the leading ledger. Its one thread takes 0.84 of a core, and in the surge a viewer got only 8 to 18 results a second, where it gets 21 to 27 at rest. On Zen 5 that was enough, and on Zen 4 with a busy host it is not.
+
+| The second run with small hits, in s | Limit | Half | 90% | Last | Computing | Kernel | Taken by the host | Idle |
+|---|---|---|---|---|---|---|---|---|
+| Reduced and saved twice | 50.0 | 50.2 | 50.5 | 53.0 | 45% | 11% | 10% | 32% |
+| Archived twice | 52 | 58.0 | 64.8 | 66.2 | 18% | 30% | 16% | 35% |
+| Indexed | 53 | 53.3 | 55.7 | 55.7 | 39% | 8% | 4% | 50% |
+
+In that surge, an acknowledgement took 0.18 s, and 5.8 s for the slowest 1%. The current result was 0.73 s old, and 1.2 s for the oldest 1%.
+
+**35.7 kHz is out of reach of these machines.** Each must search 2,231 frames of 8 MB a second and code 223 hits. At 3.5 ms a frame and 14.5 more for a full hit, that is 11 cores, and they have 8, of which the hosts took 14%.
+Release 0.5.0's 85% was measured on Zen 5, which is about twice as fast. On the Zen 3 machines above, this release counted twice as much as 0.6.0.
+
+We did not repeat the ten minutes on these machines. The three clusters took 229 core-hours.
