@@ -6,6 +6,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Measurements and limits
 
+- [Figures that the manual gave before release 0.7.0](earlier-figures.md)
 - [The baseline, and what has been gained since](baseline.md)
 - [Measurements of releases 0.2.2 to 0.5.0, run by run](measurements.md)
 - [The usual design, on the same drills](fifo.md)
@@ -35,6 +36,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Sending frames
 
+- [Lanes that share their cores](lanes-that-share-their-cores.md)
 - [Getting large frames through TCP: the cost was not where we thought](frame-path.md)
 - [Reducing a frame where it lies](frames-in-place.md)
 - [Where a frame's time goes between the lane and the reducer](edge-throughput.md)
@@ -137,6 +139,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Verdicts
 
+- [The last cases over 5% of false verdicts](the-last-cases-over-five-percent.md)
 - [A verdict judges the move, and not the minute](judging-the-move.md)
 - [Verdicts learn how the jet wanders, and keep every explanation alive](wander.md)
 - [Ordinary changes get a verdict, and fears must not fade](ordinary-changes.md)
@@ -194,6 +197,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Operating
 
+- [Does a cluster of 0.6.0 upgrade under beam?](upgrading-from-0.6.0.md)
 - [Keeping experiments apart](experiments.md)
 - [One vocabulary in the code](one-vocabulary.md)
 - [Nodes join and leave by a list that only moves forwards](membership.md)
@@ -205,6 +209,8 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Testing
 
+- [The audit of release 0.7.0](audit-of-0.7.0.md)
+- [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
 - [Tiers of tests, and cores of their own](test-tiers.md)
 - [One code for real machines and for a seeded simulation](seeded-simulation.md)
 - [Frames that are real enough, and cheaper than the pipeline](simulated-frames.md)
