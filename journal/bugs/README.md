@@ -502,7 +502,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
 | [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
 | [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
-| [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 3 | open |
+| [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 2 | fixed |
 | [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | open |
 | [N274](N274-rough-plates-got-no-cell.md) |  | fixed |
 | [N2740](N2740-late-images-were-dated-by-their-arrival.md) | 3 | fixed |
@@ -512,3 +512,6 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2780](N2780-a-backlog-of-short-series-never-cleared.md) | 2 | fixed |
 | [N2781](N2781-a-busy-ledger-never-gave-the-whole-history.md) | 3 | fixed |
 | [N2744](N2744-a-split-stay-was-judged-against-the-wrong-epoch.md) | 2 | fixed |
+| [N2520](N2520-the-alarm-lost-outlived-its-cause.md) | 2 | fixed |
+| [N2521](N2521-copies-timed-out-in-a-healthy-queue.md) | 3 | fixed |
+| [N2522](N2522-a-short-pause-unbalanced-the-links.md) | S | fixed |

@@ -96,6 +96,7 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::twofold_changes_of_yield_are_called_in_time` |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::the_yield_follows_a_twofold_change_of_the_indexing_rate_in_time` |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::twofold_changes_on_a_calm_jet_are_called_within_two_seconds` |
+| [N2546](N2546-a-declaration-that-is-far-too-short.md) | `verdicts/upsets::nine_twofold_changes_in_ten_are_called_within_six_seconds_behind_the_first_dips` |
 | [N660](N660-limits-just-after-a-jump.md) | `verdicts/tune::the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump` |
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::a_tune_finds_a_faint_peak_without_a_ring` |
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | `verdicts/tune::a_hold_does_not_chase_a_dropout_that_begins_during_a_move` |
