@@ -49,3 +49,42 @@ These are for a knob without a wait, on the hit rate alone. The first two column
 
 The scan is no wander. Each move cuts its hit rate to 0.4, and it is back after about 8 s. That is an upset, made by a knob that is declared to make none, and it is called until the knob has learnt it.
 A chance of 0.01 learns it half a move sooner than 0.003, and makes about 2.5% of moves wait needlessly in two of six runs on normal jets. With 0.02 those are 5 to 7%.
+
+## Learning the slow return
+
+With the weights above, the slow return still gave 16 false verdicts in 285 on a fresh seed. Listing the waits showed that many shifts put several such returns down to drift.
+Drift undoes rises and falls alike, so a declared knob now learns on less evidence while all its returns go one way. That gave 13 in the same 285 moves.
+It makes up to 10% of twofold changes on a wandering or drifting jet wait needlessly, where it was 1%, and none on the calm jet.
+
+This, the weights after a short wait, and the fear of a restart are three special cases beside the general rule.
+
+## The final sweep
+
+These are false verdicts on all metrics, with seeds that no weight was tuned on (730451 and 730452), except that the first 285 moves of the first row prompted the last change.
+The rough jet was forked from stays 21 to 45 of calm shifts. The column "before" has the seed 904417, and so has 0.6.0, apart from the rough jet after calm moves.
+
+| Jet and knob | Release 0.6.0 | Before | Now |
+|---|---|---|---|
+| Slow return, 1.2 s | 28 of 510 | 54 of 1,016 | 32 of 1,003 |
+| Slow return, default wait | Not run | 23 of about 1,000 | 33 of 1,003 |
+| Rough after calm moves, 1.2 s | 13 of 300 | 10 of 116 | 49 of 1,000 |
+| Rough after calm moves, default wait | 7 of 300 | 5 of 116 | 44 of 1,000 |
+| Default wait: an extruder that lags; the first halving for 3 s; back over 6 s at every move | Not run | Not run | 1; 2; 0 of 1,000 |
+| Failover beside a slow indexer | Not run | 6 of 112 | 0 of 308 |
+| The first move to roughen the jet, early in a shift, 1.2 s* | 18 of 500 | 46 of 1,000 | 19 of 757 |
+| 20% over 4 s, afresh, no wait* | 5 of 308 | 30 of 308 | 11 of 756 |
+| A scan of 20 s that restarts, no wait* | 5 of 300 | 25 of 300 | **43 of 750** |
+| The recorded run, no wait* | Not run | 12 of 400 | 11 of 750 |
+| The last six outside jets, either wait | Not run | Not run | At most 10 of 325 |
+
+\* With the feared decay over 6 s, which was then taken out. It hardly touches knobs without a wait.
+
+So this release is less truthful than 0.6.0 on the scan, and probably on the rough jet: on the same 600 moves it had 26 false verdicts, and 0.6.0 had 20. A thousand moves cannot show that 4.9% is under 5%.
+
+**The viewer that skips looks** did not read low on the rough jet. On 525 moves it found the same 22 false verdicts as one that saw every result. Other jets were not compared.
+
+## Real processes
+
+Two drills ran at once on 16 cores each, with 60 moves 3.5 s apart and no wait. Without a fault, 91 of 100 twofold changes were called within 1.5 s, and with an edge node dying, 88. The medians were 0.40 and 0.46 s, and none of 40 idle moves was called.
+All but one of the late ones came in the first pair of drills, which was short of processor time and saved only 95% of its frames.
+Two runs of the drill with three failures, also at once, had 60% and 90% of their verdicts on time, and saved 93% of their frames.

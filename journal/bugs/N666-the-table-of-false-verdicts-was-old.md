@@ -27,3 +27,5 @@ Recorded runs were not played. On `long drop-outs` the intervals of hit rate and
 **Under the one model.** The figures above are of the earlier rules. [The model's entry](../one-model-for-verdicts.md) has what was run since, which is at most 200 idle moves a jet.
 
 [A later sweep](../checking-the-five-percent.md) gave the 16 hardest cases 1,000 idle moves, and most others 100 to 300. All of them at 1,000 would take about 20 hours of a core.
+
+The weights [changed once more](../the-last-cases-over-five-percent.md), after which seven cases had 1,000 idle moves.

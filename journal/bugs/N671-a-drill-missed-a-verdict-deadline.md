@@ -35,3 +35,5 @@ So [the fear of slower upsets stays](../one-model-for-verdicts.md#should-a-decla
 
 **Checked again.** A calm jet's twofold changes took 2.1, 3.0 and 5.9 s at the median, p90 and p99 with 1.2 s declared, and 0.4, 0.5 and 0.6 s without a wait (300 changes each).
 Today's fears leave the jets with a wrong declaration [at up to 5%](../checking-the-five-percent.md), so they cannot be lowered. The deadline and the 5% on those jets exclude each other.
+
+**For release 0.7.0.** Two runs, which shared a machine and were short of processor time, had 60% and 90% of their verdicts on time. The halved hit rate took 2.4 s in both.
