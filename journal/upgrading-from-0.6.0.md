@@ -15,13 +15,14 @@ that the two releases get on. No fault plan had run on the new transport either.
 
 ## Upgrades
 
-All are single runs at 400 frames/s, on a busy Xeon at 2.8 GHz. The first three restart three machines to 0.7.0, back to 0.6.0 and forwards again, and then raise the format.
+All are single runs at 400 frames/s, on a busy Xeon at 2.8 GHz. The first four restart three machines to 0.7.0, back to 0.6.0 and forwards again, and then raise the format.
 
 | Run | Cores | Blocks given up | Slowest acknowledgement at a restart | Longest time without a fresh result | Breaches |
 |---|---|---|---|---|---|
 | etcd | 4 | 99 | 0.33 to 5.9 s | 1.0 to 41 s | Those blocks, which were not reduced in time, and [N2720](bugs/N2720-a-retried-stop-halted-a-later-move.md) |
 | etcd, the same seed, after that fix | 8 | 0 | 0.17 to 4.0 s | 0.15 to 4.6 s | None |
 | SQLite | 8 | 0 | 0.13 to 2.3 s | 0.08 to 4.9 s | None |
+| etcd, a new seed, at 5cd81510 | 8 | 0 | 0.19 to 3.0 s | 0.13 to 4.8 s | None |
 | Five machines under `beamloop up`, with the gateway, lanes and client of 0.6.0, forwards only | 6 | 53, not reduced in time | Up to 5.2 s | Not worked out | None, but this run does not count blocks that were given up as one |
 
 No run lost an acknowledged frame or miscounted one. Four of these cores were fully busy before any restart, so the blocks were most likely given up for want of processor time.
@@ -44,3 +45,25 @@ Nothing is lost. A second reader for that one window was not worth its code, so 
 
 On real machines, a drill's drain had not ended early after three of six archive disks filled and all six nodes lost power. We suspected batches that never got a second copy.
 In 15 runs in virtual time every batch got two. A full node reports that it is not ready, and the drill takes that for catching up.
+
+## The audit's suite
+
+Each plan ran once, on one store, with seeds from 7301, on four cores of the same busy machine, and before the release's last fixes.
+
+| Outcome | Plans |
+|---|---|
+| No breach | `narrow-network`, `failing-in-a-surge`, `full-in-a-surge`, `retired-in-a-surge`, `merging`, `merging-in-a-surge`, `lone-ledger`, `lost-store`, `old-store`, `reducing-lanes`, `full-disks`, random faults |
+| Void on four cores, since no pixels were lost. No breach with the same seed on eight | `wiped-in-a-surge` |
+| Failed on four cores and on eight, as 0.6.0 does | `slow-disks`: [N2721](bugs/N2721-a-burst-on-slow-disks-waits-to-be-counted.md) |
+
+Four of these cores were too few for the checks of time: results were over 1 s old before any fault.
+
+Two more plans ran at 5cd81510, at 1,000 frames/s on four cores each. **Both failed, and neither was run again.** Neither lost an acknowledged frame.
+
+| Plan | Breach | What the record shows |
+|---|---|---|
+| `replacing`, etcd, seed 7320 | An added edge node ended twice by itself | [N2722](bugs/N2722-an-added-node-ended-at-its-start.md) |
+| `all-at-once`, SQLite, seed 7321 | Five epochs were not final in time, which failed four checks | The cores were overloaded, and the lanes gave up 1,074 blocks. Indexing again was still under way: it had reached epoch 42 of 48, some seconds before the audit gave up |
+| The same | The motors were halted for a stop that was later rejected | That stop had been undecided for 15 s, so the manual allows the halt. The check seems to take a reply of `unknown` for a decision. It is unchanged |
+
+**Not run:** `upgrade` with the patched build, `so-far`, `glimpses`, `trials`, the four plans of tunes, `resuming-stores`, `disputes`, `full-disks-and-a-raw-lane`, and each plan's other store.

@@ -499,6 +499,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2603](N2603-the-agent-waited-behind-edge-nodes.md) | 3 | fixed |
 | [N2660](N2660-moving-beside-a-late-stop.md) | 3 | fixed |
 | [N2720](N2720-a-retried-stop-halted-a-later-move.md) | 3 | fixed |
+| [N2721](N2721-a-burst-on-slow-disks-waits-to-be-counted.md) | 3 | open |
+| [N2722](N2722-an-added-node-ended-at-its-start.md) | 3 | open |
 | [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
 | [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
 | [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
