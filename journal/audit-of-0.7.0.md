@@ -88,6 +88,19 @@ In seeds 805, 812 and 817, results stayed stale for over 25 s after the faults h
 
 The checker was changed in three ways after a run had shown it to be wrong. It asks again after a 503, it gives `results_late` 10 s to end, and the source's generator returns at the end.
 
+## The check after the last fixes
+
+These ran on e0efa4af, which has all five fixes, with new seeds. The first two draw from every kind of fault but late frames, and their epochs turn old after 12.
+
+| Seed | Store and sender | Faults drawn | Frames | What the checker reported |
+|---|---|---|---|---|
+| 900 | SQLite, lanes | 28 | 41,412 | Nothing |
+| 903 | etcd, lanes | 27 | 39,386 | `frames_dropped` was still up at rest. That was true: a killed lane was ready again only 0.3 s after the last frame |
+| 905 | etcd, DECTRIS | 9 | 19,665 | An epoch had 43 frames that it could not place, since none had stored pixels. The detector's log has that series, with 43 blanks at that setting |
+| 906 | SQLite, source | 9 | 21,956 | Three epochs seemed to be dated 4 s off. The checker forgot that a restarted source numbers its run from 0. The run's first frame was dated 0.1 s off |
+
+We looked into those three reports by hand, and neither changed the checker nor ran them again. None is a breach. The checker's mistake of seed 906 also gave part of the report on seed 806.
+
 ## The finds
 
 | Bug | Rank | What | State |
@@ -109,7 +122,7 @@ Each script shows one bug of an earlier release from outside. They ran one or tw
 | Saving | 2 | 2 | One only after its `Kind.WITNESS` was renamed to `Kind.CONTROL_LOG` |
 | Histories of faults | 17 | 15 | N632, which is open, and N601, which is a limit |
 | Clusters | 15 | 14 | N624, which is open |
-| Counting | 23 | 18 | One passes only once its knob `sample` has the `lag_s` that is now required. Two failed in their set-up on full cores, for want of a fresh result. Three were not run |
+| Counting | 23 | 22 | One passes only once its knob `sample` has the `lag_s` that is now required. Two failed in their set-up on full cores, for want of a fresh result. One of those passed in a second try on free cores. The other, on a lost store that waits for the history, was not tried again |
 
 The script that runs DIALS had timed out before. It passed in 278 s on these cores. Of that, beamloop took under a minute, and DIALS the rest, mostly to index and integrate 30 stills on the two processes that the script gives it.
 
