@@ -10,7 +10,6 @@ the ledger can send it. There are no pixels and no archive. The counts of every 
 
 import argparse
 import asyncio
-import json
 import random
 import time
 from functools import partial
@@ -25,14 +24,13 @@ import uvloop
 from beamloop.config.file import read_cluster
 from beamloop.model.results import Result
 from beamloop.net.calls import keep_trying
-from benchmarks.ledger.ledger_rig import Truth, cpu_s, memory_mb, stand_in_broker
+from benchmarks.ledger.ledger_rig import Truth, stand_in_broker
 from benchmarks.ledger.made_up_agent import MOVE_EVERY_S, patiently
 from benchmarks.ledger.shift_rig import ShiftRig, running_shift, write_cluster_file
 
 BROKERS = 2
 BATCH_FRAMES = 200
 EPOCHS_A_STEP, AHEAD_EPOCHS = 4, 40  # The detector stays at most so far ahead of the published results.
-LOOK_EVERY_S, FRESH_S = 0.05, 1.0
 
 
 def serve_brokers(file, options):
@@ -66,32 +64,6 @@ class Return(ShiftRig):
                 await self.agent.beat()
                 await asyncio.sleep(0.05)
 
-    async def watch(self, what, has_ended):
-        """Looks at the current result as a viewer does. A look counts for the time until the next one."""
-        ledgers = {node.name: self.pids[node.name] for node in self.cluster.nodes("ledger")}
-        before = {name: cpu_s(pid) for name, pid in ledgers.items()}
-        times, ages_s, leaders = [time.monotonic()], [], set()
-        while not has_ended(times[-1] - times[0]):
-            try:
-                age_s = json.loads(await self.get("epochs/current"))["edge"]["age_s"]
-            except OSError:
-                age_s = np.inf
-            await asyncio.sleep(LOOK_EVERY_S)
-            times.append(time.monotonic())
-            ages_s.append(age_s + times[-1] - times[-2])
-            leaders.add(self.watcher.head.ledger)
-        took_s = times[-1] - times[0]
-        fresh = np.average(np.less_equal(ages_s, FRESH_S), weights=np.diff(times))
-        used = (
-            f"{(cpu_s(pid) - before[name]) / took_s:.2f} cores and {memory_mb(pid):.0f} MB"
-            for name, pid in ledgers.items()
-        )
-        print(
-            f"{what}, {took_s:.0f} s: fresh {fresh:.1%} of the time; age {np.median(ages_s):.2f} s in the median, "
-            f"and at most {max(ages_s):.2f} s; {len(leaders)} of the ledgers led; they took {', '.join(used)}",
-            flush=True,
-        )
-
     async def check_counts(self, epochs):
         hits = 0
         for before in range(epochs, 0, -100):
@@ -114,15 +86,17 @@ async def run(file, options):
         await shift.go_on_in_real_time()
         await asyncio.sleep(options.settle)
         await shift.watch("the centre is away", lambda took_s: took_s > options.settle)
+
+        def waiting():
+            return len(set(range(epochs)) - shift.watcher.finals)
+
         brokers.start()
         try:
-            await shift.watch(
-                "the backlog clears", lambda took_s: shift.watcher.final >= epochs or took_s > options.most_s
-            )
+            await shift.watch("the backlog clears", lambda took_s: not waiting() or took_s > options.most_s)
         finally:
             brokers.kill()
-        if shift.watcher.final < epochs:
-            raise SystemExit(f"Only {shift.watcher.final} of {epochs} epochs turned final.")
+        if waiting():
+            raise SystemExit(f"{waiting()} of {epochs} epochs did not turn final.")
         await shift.check_counts(epochs)
 
 

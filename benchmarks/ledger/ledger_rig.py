@@ -66,6 +66,7 @@ class Truth:
 
     def __init__(self, seed, hit_share, rate_hz):
         self.seed, self.hit_share, self.rate_hz = seed, hit_share, rate_hz
+        self.reduction = 0  # Frames enter verdicts only if it is that of their epoch.
         self.peaks = np.zeros(1 << 20, PEAK)
         random = np.random.default_rng(seed)
         self.peaks["fs"], self.peaks["ss"] = random.uniform(2, 253, (2, len(self.peaks)))
@@ -82,7 +83,7 @@ class Truth:
         rows, draw = np.zeros(len(frames), ROW), self.draw(frames)
         rows["frame"], rows["time_s"] = frames, frames / self.rate_hz
         rows["monitor"], rows["photon_ev"], rows["background"], rows["solvent"] = 1, np.nan, 0.5, 2
-        rows["flags"] = (draw < 1) * RowFlag.HIT.value
+        rows["flags"], rows["reduction"] = (draw < 1) * RowFlag.HIT.value, self.reduction
         rows["n_found"] = rows["n_peaks"] = (draw < 1) * (20 + frames % 51)
         rows["checksum"] = (draw < 1) * (frames * 2654435761 % 2**32)
         first = int(frames[0]) * 97 % (len(self.peaks) // 2)
@@ -106,6 +107,8 @@ class Truth:
         true = (len(draw), int((draw < 1).sum()), int((draw < 0.7).sum()))
         if said != true:
             raise SystemExit(f"Epoch {result.epoch} has included, hits and indexed {said}, not {true}.")
+        if any(warning.startswith("reduction:") for warning in result.warnings):
+            raise SystemExit(f"The frames of epoch {result.epoch} were left out of the verdicts.")
 
 
 class Watcher(Published):

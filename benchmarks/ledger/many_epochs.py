@@ -48,11 +48,12 @@ class ManyEpochs(ShiftRig):
         await self._hurry_to(self.options.past + self.options.epochs)
 
     async def _write_past(self):
-        began, young = time.monotonic(), read_cluster(self.options.like / "cluster.toml")
+        began = time.monotonic()
         (folder := folder_of(self.cluster, "ledger0")).mkdir()
         for stamp in folder_of(self.cluster, "store0").glob(f"*{STAMP_SUFFIX}"):
             (folder / stamp.name).touch()
         await self.agent.move_to(self.options.past)
+        young = read_cluster(self.options.like / "cluster.toml")
         history = History(folder_of(young, "ledger0"), self.agent, self.options.past)
         await history.write(folder, self.log)
         print(f"wrote {self.options.past} epochs in {time.monotonic() - began:.0f} s", flush=True)

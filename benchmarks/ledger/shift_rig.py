@@ -5,6 +5,7 @@ the instrument, and saves made-up frames and outcomes on the edge nodes.
 """
 
 import asyncio
+import json
 import secrets
 import time
 from contextlib import aclosing, asynccontextmanager, closing, suppress
@@ -33,7 +34,7 @@ from beamloop.net.access import host_in
 from beamloop.net.calls import Caller, Router
 from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.client import LogClient
-from benchmarks.ledger.ledger_rig import CELL, Truth, until
+from benchmarks.ledger.ledger_rig import CELL, Truth, cpu_s, memory_mb, until
 from benchmarks.ledger.made_up_agent import (
     FIRST_COMMAND,
     MOVE_EVERY_S,
@@ -43,6 +44,7 @@ from benchmarks.ledger.made_up_agent import (
 )
 
 ROLES = "store", "edge", "agent", "ledger", "api"
+LOOK_EVERY_S, FRESH_S = 0.05, 1.0
 
 
 class Watcher:
@@ -50,8 +52,8 @@ class Watcher:
 
     def __init__(self, past):
         self.head, self.longest_gap_s = None, 0.0
-        self.final = past  # All epochs before it have been final.
-        self._finals = set()
+        self.finals = set()  # The epochs that it has seen final.
+        self.final = past  # All epochs before it have been final, or are old.
 
     async def run(self, store):
         heard_at = time.monotonic()
@@ -60,15 +62,14 @@ class Watcher:
                 for key, value in update.entries.items():
                     is_result = value and key.startswith(published.RESULTS_PREFIX)
                     if is_result and published.decode_result(value).state == "final":
-                        self._finals.add(published.epoch_of(key))
+                        self.finals.add(published.epoch_of(key))
                 if not (head := update.entries.get(published.HEAD_KEY)):
                     continue
                 self.head = published.decode_head(head)
                 self.longest_gap_s = max(self.longest_gap_s, time.monotonic() - heard_at)
                 heard_at = time.monotonic()
                 self.final = max(self.final, self.head.old_before)
-                while self.final in self._finals:
-                    self._finals.remove(self.final)
+                while self.final in self.finals:
                     self.final += 1
 
 
@@ -104,6 +105,8 @@ class Instrument:
 
 
 class ShiftRig:
+    move_every_s = MOVE_EVERY_S
+
     def __init__(self, host, cluster, options, supervisor, store, log, past):
         self.watcher, self.instrument = Watcher(past), Instrument(options.rate)
         self._host, self.cluster, self.options, self.supervisor = host, cluster, options, supervisor
@@ -125,6 +128,7 @@ class ShiftRig:
         await self._move(FIRST_COMMAND)
         await until(lambda: self.map.current.kind == "steady" and self.map.current.setting["jet_um"])
         following.cancel()
+        self.truth.reduction = self.map.current.reduction
         await self.kill("agent")
         await self.agent.take_over(self._host, self.cluster.nodes("edge"))
 
@@ -144,8 +148,12 @@ class ShiftRig:
         self.start(*ROLES)
         self.tasks.append(asyncio.create_task(self.map.follow(self._host, self._store)))
         await until(lambda: self.map.watermark, 900)
+        self.truth.reduction = self.map.current.reduction
         self.instrument.go_on_from(frame := self.map.watermark.frame, self.map.current.setting["jet_um"])
-        self.tasks += map(asyncio.create_task, (self._keep_saving(frame), self._keep_moving()))
+        unsaved = max(
+            frame - self.options.rate, 0
+        )  # An earlier run may have ended before it saved its last frames.
+        self.tasks += map(asyncio.create_task, (self._keep_saving(unsaved), self._keep_moving()))
         await self.until_ready()
         print(f"every node was ready after {time.monotonic() - began:.0f} s", flush=True)
 
@@ -163,7 +171,7 @@ class ShiftRig:
 
     async def _keep_moving(self):
         while True:
-            await asyncio.sleep(MOVE_EVERY_S)
+            await asyncio.sleep(self.move_every_s)
             with suppress(BeamloopError):
                 await self._move(secrets.token_hex(8))
 
@@ -181,7 +189,7 @@ class ShiftRig:
         await asyncio.gather(*(self.supervisor.stop(node.name, kill=True) for node in nodes))
 
     async def until_ready(self):
-        for node in self.cluster.node:
+        for node in (node for node in self.cluster.node if node.role in ROLES):
             while not ((health := await self.supervisor.health(node)) and health.ready):
                 await asyncio.sleep(0.2)
 
@@ -191,6 +199,32 @@ class ShiftRig:
                 return answer.read()
 
         return await asyncio.to_thread(get)
+
+    async def watch(self, what, has_ended):
+        """Looks at the current result as a viewer does. A look counts for the time until the next one."""
+        ledgers = {node.name: self.pids[node.name] for node in self.cluster.nodes("ledger")}
+        before = {name: cpu_s(pid) for name, pid in ledgers.items()}
+        times, ages_s, leaders = [time.monotonic()], [], set()
+        while not has_ended(times[-1] - times[0]):
+            try:
+                age_s = json.loads(await self.get("epochs/current"))["edge"]["age_s"]
+            except OSError:
+                age_s = np.inf
+            await asyncio.sleep(LOOK_EVERY_S)
+            times.append(time.monotonic())
+            ages_s.append(age_s + times[-1] - times[-2])
+            leaders.add(self.watcher.head.ledger)
+        took_s = times[-1] - times[0]
+        fresh = np.average(np.less_equal(ages_s, FRESH_S), weights=np.diff(times))
+        used = (
+            f"{(cpu_s(pid) - before[name]) / took_s:.2f} cores and {memory_mb(pid):.0f} MB"
+            for name, pid in ledgers.items()
+        )
+        print(
+            f"{what}, {took_s:.0f} s: fresh {fresh:.1%} of the time; age {np.median(ages_s):.2f} s in the median, "
+            f"and at most {max(ages_s):.2f} s; {len(leaders)} of the ledgers led; they took {', '.join(used)}",
+            flush=True,
+        )
 
 
 @asynccontextmanager
@@ -211,8 +245,9 @@ async def running_shift(rig_class, file, options, past=0):
                 raise SystemExit(f"A node crashed: {supervisor.crashes}")
 
 
-def write_cluster_file(file, rate_hz, store):
-    counts = {"store": 3 if store == "etcd" else 1, "agent": 2, "edge": 2, "ledger": 2}
+def write_cluster_file(file, rate_hz, store, workers=0):
+    """With `workers`, which have a slot each, the cluster has a broker too."""
+    counts = {"store": 3 if store == "etcd" else 1, "agent": 2, "edge": 2, "ledger": 2, "worker": workers}
     (file.parent / "detector.geom").write_text(tiled_geometry((256, 256), 0.4, 100.0, 9537.0).text())
     (file.parent / "protein.cell").write_text(CELL)
     address = next(addresses := free_addresses())
@@ -220,7 +255,7 @@ def write_cluster_file(file, rate_hz, store):
         DetectorConfig("detector.geom", rate_hz),
         InstrumentConfig(address, address, {"jet_um": KnobConfig((0.0, 1e6))}, counter_lag_s=0.0),
         IndexingConfig("protein.cell"),
-        tuple(node for node in local_nodes(counts, addresses, threads=1) if node.role in ROLES),
+        local_nodes(counts, addresses, threads=1),
         store=StoreConfig(store),
     )
     write_cluster(cluster, file)
