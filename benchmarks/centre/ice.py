@@ -80,6 +80,9 @@ class Ice(ShiftRig):
             f"{(await self.answered() - answered) / took_s:,.0f} answers a second. The workers took {workers:.2f} "
             f"cores, the broker {broker:.2f}, and the ledgers' children {children:.2f}"
         )
+        healths = [await self.supervisor.health(node) for node in self.cluster.nodes("ledger")]
+        allowed_hz = max(healths, key=lambda health: health.active).gauges["hits_allowed_hz"]
+        print(f"at the end, the leading ledger had time to send {allowed_hz:,.0f} frames a second")
         for result in json.loads(await self.get("epochs")):
             edge, remote = result["edge"], result["remote"]
             if result["kind"] == "steady":

@@ -267,8 +267,7 @@ class HutchReview:
         """For each of these epochs, its sampled hits and the indexed ones among them."""
         counts = self._counts.rows(numbers.max(initial=0) + 1)[numbers]
         for place in np.flatnonzero(np.isin(numbers, list(self._samples))).tolist():
-            if found := self.findings(int(numbers[place])):
-                counts[place] = found.result.hits_sampled, found.result.indexed
+            counts[place] = self._samples[int(numbers[place])].totals()
         return np.asarray(counts)
 
     def jet_steps(self, number: int, of_centre: tuple[JetStep, ...]) -> tuple[JetStep, ...]:
