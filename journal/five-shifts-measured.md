@@ -30,7 +30,7 @@ A recount of 2,851 final epochs found no error. The backlog never cleared. A res
 | The whole history got status 503 ([N2781](bugs/N2781-a-busy-ledger-never-gave-the-whole-history.md)) | Only the wanted epoch of a page is decoded, and answers come in parts | Not timed again at 216,000 epochs |
 | Sets and columns took 78.7 MB at 216,000 epochs | Sums and seldom-read columns lie on the disk, and no column has a byte an epoch to say that it is filled | 61.9 MB |
 | The search for the best setting took a third of each ledger's time. Its pauses allow 0.5 ms for a comparison | The leader's search is metered by the clock | Not timed. A step still holds 20 comparisons |
-| Every 2 s, one step worked out a whole report of each unretired epoch at the hutch, to read two counts. That took 30% of a standby's time | It reads the counts | Not timed by itself |
+| Every 2 s, one step worked out a whole report of each unretired epoch at the hutch, to read two counts. That took 30% of a standby's time | It reads the counts | After a takeover at 1,900 short epochs, on busy cores, results were fresh in 12 s, against 26 and 27. That is still far from 2 s |
 
 Columns in a file that is mapped into memory lost on paper: they would only change how memory is reported. So did leaving pages of zeros untouched, since nearly every row is written once.
 
@@ -61,6 +61,8 @@ A ledger weighs each epoch of a backlog on the loop that publishes, in its folds
 A drill at 10 kHz with ice on 80% of the frames saved only 17 to 21% of them, in three runs. The likely cause is that the simulator draws ice in Python. So `centre.ice` saves frames that were reduced beforehand.
 In two runs on four busy cores, results were always fresh, and the leading ledger took 0.50 and 0.52 cores. But only 1,117 and 1,478 of 8,200 frames a second were answered, and about half of the true hits.
 The workers took 1.1 and 1.4 cores. The limit was `DispatchLimit`, which stays near its floor on a ledger whose rounds are late.
+
+A drill of 1,250 frames/s with the same ice and one slot failed twice on four busy cores. Every true hit had its outcome, but frames were acknowledged up to 4.5 s late, and the epoch was not final within the 3 s that it allows.
 
 ## The merge
 
