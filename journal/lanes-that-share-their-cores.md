@@ -30,6 +30,8 @@ So it is idle again. A process cannot leave that class without a privilege, so a
 **Edge nodes run ahead of lanes, and spend what they are given on small saves.** A node sends about 350 messages a second, and no function takes a tenth of its time. In 0.6.0 it waited for a core like all others, so its batches grew on a full machine.
 Now it gathers for 60 ms while a lane on its machine is behind. Alone, a wait of 60 ms took the nodes from 1.6 to 1.9 cores down to between 1.25 and 1.4, at 6 kHz.
 
+**Neither change has been shown to end the regression.** The drill still failed three times here. On a quiet machine it ran beside another benchmark, and failed three times for each release.
+
 | Also tried | What happened |
 |---|---|
 | Workers at `SCHED_IDLE` too | Their backfill did not finish in the drill's 10 s, in both runs |

@@ -15,6 +15,29 @@ after `make setup`. Rows of real data need `--real FOLDER`, with the files that 
 
 ## Release 0.7.0
 
+### The saving path, at e0efa4af
+
+0.6.0 and e0efa4af took turns on a quiet EPYC of 32 hardware threads. Every run is given in order. The cores waited for their host for 81, 11 and 20 s in the runs of 0.6.0, and for 110, 76 and 26 s in the others.
+
+| | 0.6.0 | e0efa4af | Target |
+|---|---|---|---|
+| `storage.pixel_path --data /dev/shm --lanes-per-edge 4 --cores 12 --warm-up-s 12 --seconds 10`: hits/s. All checks passed | 164; 234; 246 | 555; 498; 496 | 750: **missed** |
+| The same: CPU ms a hit, lane and node | 26.4; 22.2; 21.8 | 20.0; 21.5; 22.0 | 14: **missed** |
+| The same: acknowledged, p99 in s | 1.9; 6.4; 3.2 | 0.75; 0.90; 1.24 | |
+| The same: seconds that the archive fell behind | 1.3; 2.0; 1.5 | 0.6; 1.2; 0.9 | 2: met |
+| With `--cores 8 --hits-per-s 375 --warm-up-s 6 --seconds 60`: hits/s | No result: runs of 30 s were stopped after 75 s | **363**, with 3,120 of 82,516 frames not acknowledged; 375; 375 | All saved: **missed** in one run |
+| The same: acknowledged, p99 in s | | 4.30; 0.42; 0.90 | 0.25: **missed** |
+| The same: seconds that the archive fell behind | | 1.1; 0.4; 0.4 | 2: met |
+| The reducer alone at 2% hits, frames/s | 11,184; 10,836; 10,511 | 11,976; 11,663; 9,967 | |
+| `system.whole_machine --data /dev/shm --shares 0.8 --seconds 12` | No result | No result | |
+| The drill of 30 s at 10 kHz on 8 cores, which **failed every time**: saved | 84.3; 90.3; 92.4% | 81.6; 91.6; 100% | 100% |
+| The same: fresh | 72.6; 93.6; 96.5% | 70.9; 90.0; 88.3% | 99% |
+| The same: acknowledged, p99 in s | 5.5; 4.7; 5.0 | 5.0; 5.0; 4.9 | |
+| The same: capture to viewer, p99 in s | 2.3; 2.8; 2.7 | 3.8; 3.5; 4.6 | |
+
+To save time, the drill ran on cores 24 to 31 while the row of 8 cores ran on the others. They probably shared physical cores and memory, so both may read low, and the drill's earlier quiet runs do not compare.
+All six runs of `whole_machine` were stopped after 75 s, which was too short a limit. A node's death, the overloads, a real disk and real frames were not timed.
+
 ### The saving path, at c62e169b
 
 0.6.0 and this build took turns on a quiet Zen 3, in runs of 6 to 15 s.
