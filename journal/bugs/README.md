@@ -485,8 +485,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2543](N2543-commissioning-missed-upsets-of-indexing.md) | 2 | fixed |
 | [N2544](N2544-a-poor-setting-led-after-a-trial.md) | 3 | fixed |
 | [N2545](N2545-arming-just-after-a-move.md) | 3 | fixed |
-| [N2546](N2546-a-declaration-that-is-far-too-short.md) | 2 | open |
-| [N2547](N2547-false-verdicts-in-a-failover.md) | 2 | open |
+| [N2546](N2546-a-declaration-that-is-far-too-short.md) | 2 | fixed |
+| [N2547](N2547-false-verdicts-in-a-failover.md) | 2 | fixed |
 | [N2560](N2560-a-dead-machine-held-up-the-next-acquisition.md) | 2 | fixed |
 | [N2561](N2561-an-overloaded-jungfrau-gateway-collapsed.md) | 2 | fixed |
 | [N2580](N2580-an-agent-read-all-saved-results-at-each-start.md) | 2 | fixed |
@@ -517,3 +517,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2520](N2520-the-alarm-lost-outlived-its-cause.md) | 2 | fixed |
 | [N2521](N2521-copies-timed-out-in-a-healthy-queue.md) | 3 | fixed |
 | [N2522](N2522-a-short-pause-unbalanced-the-links.md) | S | fixed |
+| [N2760](N2760-a-wander-that-starts-afresh.md) | 2 | fixed |
