@@ -104,6 +104,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Counting
 
+- [Long experiments and the centre's return, measured](five-shifts-measured.md)
 - [Counting behind a watermark](counting.md)
 - [Counts follow all of a frame's records](counts-follow-all-records.md)
 - [Coverage that needs nobody's memory](monotone-coverage.md)
