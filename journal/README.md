@@ -8,7 +8,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 - [Figures that the manual gave before release 0.7.0](earlier-figures.md)
 - [The baseline, and what has been gained since](baseline.md)
-- [Measurements of releases 0.2.2 to 0.5.0, run by run](measurements.md)
+- [Measurements, run by run](measurements.md)
 - [The usual design, on the same drills](fifo.md)
 - [Which known issues are limits](limits.md)
 - [What only real machines showed](real-machines.md)

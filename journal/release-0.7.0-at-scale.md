@@ -86,3 +86,9 @@ In that surge, an acknowledgement took 0.18 s, and 5.8 s for the slowest 1%. The
 Release 0.5.0's 85% was measured on Zen 5, which is about twice as fast. On the Zen 3 machines above, this release counted twice as much as 0.6.0.
 
 We did not repeat the ten minutes on these machines. The three clusters took 229 core-hours.
+
+## New seeds
+
+Of the 2,000 new seeds that we wanted in virtual time, 110 had run on 7e970636 when the release was closed, since each takes a core for about 30 s. Three failed.
+Seed 70011 showed [N2821](bugs/N2821-a-ledger-that-stood-down-does-not-relieve.md). In 570011 and 570029 the check asked for an epoch for a frame that was never sent, at the end of a series that the counter forgot.
+Nothing tells of such a frame, so the check now excuses it if that series' last epoch says that its length is unknown. A model that did not write the change narrowed it further.
