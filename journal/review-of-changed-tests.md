@@ -102,3 +102,10 @@ No change hid a loss or a wrong count. No scenario changed.
 | The audit's upgrade from an earlier release skips the check of patched fields | That build has no patch. The plain `--upgrade` still makes the check |
 | `ledger/dispatch` keeps the log down for 30 s, not 5, and `ledger/history` has near misses | Both ask more. `ledger/advice` follows a signature, and `api/workers` a longer sentence |
 | `releases/opening` waits 0.2 s longer for each epoch | That serves the new folder with its many epochs. It is a time-out, not a limit on speed, and the test compares more than before |
+
+## The draw in the tests of commissioning
+
+`test_an_upset_of_the_indexing_rate_alone_is_found` failed once in CI: it measured 2.8 s where it allows 2. The procedure draws the side of each move, and averages the stays of each side.
+The tests fixed the jet's noise but not that draw, so a failure could not be replayed. Over 100 draws, a jet without an upset was given one of 0.8 or 2.8 s four times, and one of 1.5 s was given 2.8 s twice.
+None of those 200 was too short. So chance makes about 3% of such measurements too long, which only makes verdicts wait. The failing case itself was not counted.
+The tests now fix the draw with the seed 0, the first that we tried. Their limits are unchanged.

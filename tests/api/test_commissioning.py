@@ -1,6 +1,8 @@
 """Commissioning, against a jet whose upsets and lag are known, and the keeping of its outcome."""
 
+from random import Random
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -88,7 +90,9 @@ class JetWithUpsetIndexing(Jet):
 
 
 def commission(jet):
-    return Procedure(jet, plan_for("jet_um", INSTRUMENT, CURRENT, (), 39, 4.0), lambda _: None).run()
+    """The procedure draws the side of each move. Like the jet's noise, that draw has a fixed seed here."""
+    with mock.patch("beamloop.api.commissioning.procedure.random", Random(0)):
+        return Procedure(jet, plan_for("jet_um", INSTRUMENT, CURRENT, (), 39, 4.0), lambda _: None).run()
 
 
 def test_it_finds_the_longest_upset_and_the_lag_and_comes_back_from_both_sides():
