@@ -1,4 +1,7 @@
 import re
+import shlex
+from fnmatch import fnmatch
+from itertools import pairwise
 
 import pytest
 
@@ -86,3 +89,31 @@ def test_a_calibration_may_be_made_afterwards(tmp_path, capsys):
     assert init(tmp_path / "site", "--geom", geom) == 0
     assert "Still needed: a calibration" in capsys.readouterr().out
     assert '\n# calibration = "calibration.npz"' in (tmp_path / "site/cluster.toml").read_text()
+
+
+@pytest.mark.parametrize(
+    ("machine", "needs"),
+    [
+        ("WORKER", {"authority.pem", "worker.secret"}),
+        (
+            "CENTRE",
+            {"authority.pem", "worker.secret", "archive.secret", "centre.secret", "centre.pem", "centre.key"},
+        ),
+    ],
+)
+def test_the_copy_commands_give_a_machine_only_the_credentials_that_it_needs(
+    tmp_path, capsys, machine, needs
+):
+    assert init(tmp_path, "--edge=a.example", "--edge=b.example") == 0
+    (tmp_path / "credentials/of-a-later-release.secret").touch()
+    (command,) = (shlex.split(it) for it in capsys.readouterr().out.splitlines() if f" {machine}:" in it)
+    rules = [it for it in pairwise(command) if it[0] in ("--include", "--exclude")]
+
+    def is_copied(name):
+        """rsync follows the first rule that matches."""
+        return (
+            next((rule for rule, pattern in rules if fnmatch(f"credentials/{name}", pattern)), "")
+            != "--exclude"
+        )
+
+    assert {path.name for path in (tmp_path / "credentials").iterdir() if is_copied(path.name)} == needs

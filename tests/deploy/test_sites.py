@@ -12,7 +12,6 @@ import zmq
 from msgspec.structs import replace
 
 import beamloop
-from beamloop.cli.init import _LEFT_OUT
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import write_cluster
@@ -21,7 +20,8 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError
-from beamloop.net.trust.credentials import make_credentials
+from beamloop.net.trust.credentials import files_for, make_credentials
+from beamloop.net.trust.ranks import Trust
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from tests.adapters.simplon import serving_time
@@ -44,7 +44,9 @@ def test_each_site_works_with_its_own_secrets_and_a_standby_gateway_carries_on_t
     (hutch / "a.geom").write_text(tiled_geometry((128, 128), 0.8, 100.0, 9500.0).text())
     (hutch / "a.cell").write_text(Cell(79.1, 79.1, 38.0).text())
     for site in "CENTRE", "WORKER":
-        shutil.copytree(hutch, tmp_path / site, ignore=shutil.ignore_patterns(*_LEFT_OUT[site]))
+        for path in (shutil.copytree(hutch, tmp_path / site) / "credentials").iterdir():
+            if path.name not in files_for(Trust[site]):
+                path.unlink()
 
     def hit(number):
         frame = random.poisson(0.2, (128, 128)).astype("u2")
@@ -65,7 +67,7 @@ def test_each_site_works_with_its_own_secrets_and_a_standby_gateway_carries_on_t
         async with AsyncExitStack() as stack:
             sites = {
                 site: await stack.enter_async_context(Supervisor(tmp_path / site / "cluster.toml"))
-                for site in _LEFT_OUT
+                for site in ("HUTCH", "CENTRE", "WORKER")
             }
             for node in cluster.node:
                 site = (

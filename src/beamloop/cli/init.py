@@ -5,12 +5,6 @@ from typing import Annotated
 
 import typer
 
-_LEFT_OUT = {
-    "HUTCH": (),
-    "CENTRE": ("node.*", "*.token"),
-    "WORKER": ("node.*", "*.token", "centre.*", "archive.*"),
-}
-
 
 def init(
     folder: Annotated[Path, typer.Argument(help="Where cluster.toml and the credentials go.")] = Path(),
@@ -57,7 +51,8 @@ def init(
     from beamloop.deploy.edge_disks import one_disk_advice
     from beamloop.deploy.starter import Machines, starter_file, write_checked
     from beamloop.errors import InputError
-    from beamloop.net.trust.credentials import make_credentials
+    from beamloop.net.trust.credentials import files_for, make_credentials
+    from beamloop.net.trust.ranks import Trust
     from beamloop.science.cell import read_cell
     from beamloop.science.geometry import read_geometry
 
@@ -106,7 +101,8 @@ def init(
         print(f"Read the file through, then run: {up}")
         return
     print("Read the file through. Then copy the folder, so that only the hutch's machines can steer:")
-    for who, left_out in _LEFT_OUT.items():
-        excludes = "".join(f" --exclude 'credentials/{pattern}'" for pattern in left_out)
-        print(f"  rsync -as{excludes} {whole}/ {who}:{whole}")
+    print(f"  rsync -as {whole}/ HUTCH:{whole}")
+    for rank in Trust.CENTRE, Trust.WORKER:
+        needs = " ".join(f"--include 'credentials/{name}'" for name in files_for(rank))
+        print(f"  rsync -as {needs} --exclude 'credentials/*' {whole}/ {rank.name}:{whole}")
     print(f"On each machine, run: {up}")

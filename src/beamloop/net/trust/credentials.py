@@ -116,6 +116,14 @@ class Credentials:
 _REMEDY = "Copy the credentials folder from the machine where `beamloop init` made it."
 
 
+def files_for(rank: Trust) -> list[str]:
+    """The credentials that a machine of the centre, a worker or a sender gets. The hutch's machines get them all."""
+    names = [f"{stem}.secret" for lesser, stem in _STEMS.items() if rank.includes(lesser)]
+    if rank == Trust.CENTRE:
+        names += ["centre.pem", "centre.key", ARCHIVE_SECRET]
+    return ["authority.pem", *names]
+
+
 def _secrets_from(rank: Trust, secret: bytes) -> dict[Trust, bytes]:
     def derived(purpose: bytes) -> bytes:
         return hmac.new(secret, b"beamloop: " + purpose, "sha256").hexdigest().encode()
