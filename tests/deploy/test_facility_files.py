@@ -59,3 +59,15 @@ def test_the_rules_and_the_dashboard_ask_only_for_what_is_served_and_miss_no_con
     assert all(f'beamloop_condition{{code="{code}"' in served for code in alerted)
     config = (site / "deploy/prometheus.yml").read_text()
     assert all(words in config for words in ("ctl.example:8750", "scheme: https", "credentials/view.token"))
+
+
+def test_one_process_that_is_killed_for_memory_does_not_stop_the_service(site):
+    assert "OOMPolicy=continue" in (site / "deploy/beamloop.service").read_text().splitlines()
+
+
+def test_words_that_are_added_to_the_pvs_command_reach_it(site, monkeypatch):
+    monkeypatch.setattr(sys, "executable", "/bin/echo")
+    assert run("deploy", site / "cluster.toml", "--out", site / "again") == 0
+    (line,) = re.findall("^ExecStart=(.*)", (site / "again/beamloop-pv.service").read_text(), re.MULTILINE)
+    command = [*shlex.split(line.replace("$$", "$")), "--interface", "127.0.0.2"]
+    assert subprocess.check_output(command, text=True).endswith(" --interface 127.0.0.2\n")

@@ -24,7 +24,8 @@ def facility_files(cluster: Cluster, cluster_file: Path) -> dict[str, str]:
         pv = [
             "/bin/sh",
             "-c",
-            f"BEAMLOOP_TOKEN=$(cat {token}) BEAMLOOP_CERTIFICATE={certificate} exec {shlex.join(pv)}",
+            f'BEAMLOOP_TOKEN=$(cat {token}) BEAMLOOP_CERTIFICATE={certificate} exec {shlex.join(pv)} "$@"',
+            "sh",  # The shell's own name. Words that are added after it reach the command.
         ]
     writable = [f"-{folder}" for folder in (credentials, cluster.path(cluster.data).resolve()) if folder]
     values = {
