@@ -13,7 +13,7 @@ from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
-from beamloop.deploy.supervisor import Supervisor
+from beamloop.deploy.supervisor import GATEWAY, Supervisor
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.addresses import split_address
 from beamloop.net.health import Health
@@ -111,6 +111,41 @@ def test_a_node_whose_disk_is_gone_is_waited_for_while_the_others_run(cluster_fi
 
     read_cluster(cluster_file).experiment_folder.mkdir(exist_ok=True)
     asyncio.run(story())
+
+
+@pytest.mark.system
+@pytest.mark.parametrize("name", [GATEWAY, "edge0"])
+def test_a_gateway_or_a_node_that_has_run_ends_only_itself_while_another_is_awaited(cluster_file, name):
+    async def story():
+        async with Supervisor(cluster_file) as supervisor:
+            supervisor.health = lambda node: asyncio.sleep(0, Health(ready=node.name == "edge0"))
+            supervisor.start("store0", ["sleep", "600"])
+            supervisor.start(name, ["sh", "-c", f"until [ -e {fail} ]; do sleep 0.05; done; exit 1"])
+            rounds = []
+            starting = asyncio.create_task(supervisor.wait_ready(progress=rounds.append))
+            while len(supervisor.crashes) < 2 and not starting.done():
+                if len(rounds) > 1:
+                    fail.touch()
+                await asyncio.sleep(0.05)
+            assert starting.cancel(), starting.exception()
+
+    fail = cluster_file.with_name("fail")
+    asyncio.run(story())
+
+
+@pytest.mark.system
+def test_what_a_process_prints_is_in_its_log_while_it_runs(cluster_file, monkeypatch):
+    async def story():
+        async with Supervisor(cluster_file) as supervisor, asyncio.timeout(60):
+            supervisor.start(
+                "mine", [sys.executable, "-c", "print('connecting'); import time; time.sleep(600)"]
+            )
+            while not (said := supervisor.log_of("mine").read_text()):
+                await asyncio.sleep(0.05)
+        return said
+
+    monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
+    assert asyncio.run(story()).startswith("connecting")
 
 
 SUPERVISING = """

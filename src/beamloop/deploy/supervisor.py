@@ -32,6 +32,7 @@ _EXPLAIN_EVERY_S = 10.0
 _JOINED_WITHIN_S = 3.0
 # Each process has one job. A pool of BLAS threads in every one would only fight for cores.
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+_UNBUFFERED = {"PYTHONUNBUFFERED": "1"}  # What users' code prints must reach the log even if it then hangs.
 
 
 class Supervisor:
@@ -45,6 +46,9 @@ class Supervisor:
         ] = []  # The newest ends that nobody asked for: name and last words.
         self._gave_up = ""  # Why the latest process that was not killed ended.
         self._without_disk: dict[str, str] = {}  # Why, for each that could not use its folder.
+        self._have_run: set[str] = (
+            set()
+        )  # Those that were once ready or lasted, so that their set-up is right.
         self._commands: dict[str, Sequence[str]] = {}
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._host = host_in(self.cluster, "supervisor")
@@ -136,7 +140,7 @@ class Supervisor:
         with_results: bool = True,
         outlast_disks: bool = False,
     ) -> None:
-        """Wait for the nodes started here that have a port. If any gives up meanwhile, raise with its reason.
+        """Wait for the nodes started here that have a port. If one that has never run gives up, raise with its reason.
 
         An API node has no results until the detector is first armed. Without `with_results`, it only has to answer,
         and nodes that can learn their experiment only from machines that are not up yet are not waited for.
@@ -163,6 +167,7 @@ class Supervisor:
                 or joining_s[node]
                 or not (health.ready or (node.role == "api" and not with_results))
             ]
+            self._have_run |= {node.name for node in answers if node not in waiting}
             only_others = not with_results and all(
                 joining_s.get(node, 0) > _JOINED_WITHIN_S for node in waiting
             )
@@ -192,7 +197,7 @@ class Supervisor:
                 stdout=output,
                 stderr=output,
                 process_group=0,
-                env=_ONE_THREAD | os.environ | {SUPERVISOR_VARIABLE: str(os.getpid())},
+                env=_ONE_THREAD | _UNBUFFERED | os.environ | {SUPERVISOR_VARIABLE: str(os.getpid())},
             )
 
     async def _keep(self, name: str) -> None:
@@ -204,16 +209,19 @@ class Supervisor:
                 await asyncio.sleep(_POLL_S)
             self.signal(name, signal.SIGKILL)
             last_words = last_words_in(self.log_of(name)) if code > 0 else f"it ended with status {code}."
+            if lasted := time.monotonic() > began + 30:
+                self._have_run.add(name)
             # One that was added by mistake must not keep the others from starting, since they are needed to retire it.
             if code > 0 and self.members.known.stage(name).is_read:
                 reason = f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)"
-                if not last_words.startswith(UNUSABLE_FOLDER):
+                if last_words.startswith(UNUSABLE_FOLDER):
+                    if self._without_disk.get(name) != reason:
+                        self._without_disk[name] = reason
+                        log.warning(reason)
+                elif name != GATEWAY and name not in self._have_run:  # A gateway's source may come up later.
                     self._gave_up = reason
-                elif self._without_disk.get(name) != reason:
-                    self._without_disk[name] = reason
-                    log.warning(reason)
             self.crashes = [*self.crashes[-999:], (name, last_words)]
-            pause_s = RESTART_PAUSE_S[0] if time.monotonic() > began + 30 else min(2 * pause_s, longest_s)
+            pause_s = RESTART_PAUSE_S[0] if lasted else min(2 * pause_s, longest_s)
             log.info("%s ended, and starts again in %.1f s: %s", name, pause_s, last_words)
             await asyncio.sleep(pause_s)
             with suppress(OSError):  # A full disk must not end the supervision.
