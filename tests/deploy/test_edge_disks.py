@@ -1,7 +1,11 @@
 """`init` and `up` with edge nodes whose folders lie on one disk."""
 
 import asyncio
+import errno
+import sys
+import threading
 from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -108,3 +112,30 @@ def test_a_link_to_another_disk_lets_it_begin(start, tmp_path, monkeypatch, firs
     else:
         with pytest.raises(InputError, match="one disk"):
             run_up()
+
+
+@pytest.mark.parametrize("fault", ["fails", "hangs"])
+@pytest.mark.parametrize("call", ["os.stat", "os.listdir", "os.fdatasync", "io.open"])
+def test_a_bad_edge_disk_does_not_keep_up_from_starting_the_nodes(start, tmp_path, monkeypatch, fault, call):
+    run, disk, over = start(), tmp_path / "data/edge0", threading.Event()
+    disk.mkdir(parents=True)
+    module, name = call.split(".")
+    sound = getattr(sys.modules[module], name)
+
+    def faulty(path, *arguments, **keywords):
+        if str(Path(f"/proc/self/fd/{path.fileno()}").readlink() if name == "fdatasync" else path).startswith(
+            str(disk)
+        ):
+            assert fault == "fails" or over.wait(60), "`up` has waited for the disk"
+            raise OSError(errno.EIO, "Input/output error")
+        return sound(path, *arguments, **keywords)
+
+    started = []
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: started.append(True))
+    monkeypatch.setattr("beamloop.net.hanging_disks.PATIENCE_S", 0.1)
+    monkeypatch.setattr(call, faulty)
+    try:
+        run()
+    finally:
+        over.set()
+    assert started

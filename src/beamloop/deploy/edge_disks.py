@@ -9,6 +9,7 @@ from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 from beamloop.net.access import folder_of
 from beamloop.net.devices import device_of, without_guesses
+from beamloop.net.hanging_disks import look_at
 from beamloop.net.one_disk import share_one_disk
 from beamloop.net.transport.sockets import is_own
 
@@ -32,7 +33,8 @@ def check_edge_disks(cluster: Cluster, nodes_here: list[Node]) -> None:
     folders = {node.name: folder_of(cluster, node.name) for node in edges}
     if not set(edges) <= set(nodes_here):
         return
-    devices = {name: without_guesses(device_of(nearest_existing(folder))) for name, folder in folders.items()}
+    found = look_at(folders.values(), lambda folder: without_guesses(device_of(nearest_existing(folder))))
+    devices = {name: found[folder] for name, folder in folders.items() if folder in found}
     hosts = {
         split_address(node.address)[0] for node in cluster.node if node.address and node not in nodes_here
     }

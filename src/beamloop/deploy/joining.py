@@ -23,6 +23,7 @@ from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.access import folder_of, hutch_experiments_here
 from beamloop.net.calls import Caller
 from beamloop.net.disk import FolderDisk
+from beamloop.net.hanging_disks import is_hanging
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
 from beamloop.net.members_file import keep_members_saved
@@ -94,6 +95,8 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
     """Where the whole hutch is this machine, the nodes' folders answer for them, whether they run or not."""
     machines = {machine_of(it) for it in cluster.node if it.role not in REMOTE_ROLES}
     if node.role in REMOTE_ROLES or len(machines) > 1:
+        return
+    if any(is_hanging(folder_of(cluster, it.name)) for it in cluster.node):  # It may hold the experiment.
         return
     with suppress(OSError):  # The node names a folder that it cannot use when it claims it.
         disk = FolderDisk(folder_of(cluster, node.name))

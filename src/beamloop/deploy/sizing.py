@@ -15,6 +15,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.deploy.edge_disks import nearest_existing
 from beamloop.errors import InputError
 from beamloop.net.access import folder_of
+from beamloop.net.hanging_disks import look_at
 from beamloop.science.geometry import geometry_for
 
 FASTEST_FRAME_S = 1e-4  # However small a frame is, its row takes a core about so long.
@@ -45,15 +46,16 @@ def rate_held(
 
 
 def rate_held_here(cluster: Cluster, nodes_here: list[Node]) -> str:
-    """Empty without an edge node, or if the geometry or a disk cannot be used. The node then says why."""
-    folders = [nearest_existing(folder_of(cluster, node.name)) for node in nodes_here if node.role == "edge"]
+    """Of the disks that work. Empty without any, or if the geometry cannot be used. The node then says why."""
+    own = (folder_of(cluster, node.name) for node in nodes_here if node.role == "edge")
+    folders = look_at(own, lambda folder: ((near := nearest_existing(folder)).stat().st_dev, near)).values()
     if not folders:
         return ""
     try:
         rows, columns = geometry_for(cluster).shape
-        disks = {folder.stat().st_dev: folder for folder in folders}
-        bytes_per_s = sum(map(write_speed, disks.values()))
-    except (InputError, OSError):
+    except InputError:
+        return ""
+    if not (bytes_per_s := sum(look_at(dict(folders).values(), write_speed).values())):
         return ""
     cores = len(os.sched_getaffinity(0))
     rates = {

@@ -2,12 +2,13 @@
 
 import hmac
 import os
-from functools import lru_cache
+from functools import lru_cache, reduce
 from pathlib import Path
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
 from beamloop.config.members import MemberList
 from beamloop.net.experiment import Membership
+from beamloop.net.hanging_disks import look_at, wait_for
 from beamloop.net.members import Members
 from beamloop.net.members_file import members_in
 from beamloop.net.real import RealHost
@@ -48,7 +49,8 @@ def folder_of(cluster: Cluster, name: str) -> Path:
 
 def members_here(cluster: Cluster) -> MemberList:
     """The changes to the cluster file's nodes that those on this machine have saved. A dead disk says nothing."""
-    return members_in(cluster.experiment_folder / name for name in files_in(cluster.experiment_folder))
+    folders = (cluster.experiment_folder / name for name in files_in(cluster.experiment_folder))
+    return reduce(MemberList.joined, look_at(folders, lambda it: members_in([it])).values(), MemberList())
 
 
 def experiments_here(cluster: Cluster) -> dict[Path, str]:
@@ -57,7 +59,7 @@ def experiments_here(cluster: Cluster) -> dict[Path, str]:
     shared = credentials.secrets.get(Trust.WORKER, b"") if credentials else b""
     digest = hmac.digest(shared, b"upgraded " + cluster.experiment_path.encode(), "sha256")
     folders = (folder_of(cluster, node.name) for node in members_here(cluster).with_all(cluster).node)
-    return experiments_of(folders, upgraded_identity(cluster.experiment_path, digest))
+    return experiments_of(look_at(folders, files_in), upgraded_identity(cluster.experiment_path, digest))
 
 
 def hutch_experiments_here(cluster: Cluster) -> dict[Path, str]:
@@ -72,6 +74,7 @@ def membership_of(cluster: Cluster, name: str) -> Membership:
 
     A node's own folder decides. Any other process goes by the hutch's folders on its machine, if there are any.
     """
+    wait_for(folder_of(cluster, name))
     credentials, here = credentials_of(cluster), experiments_here(cluster)
     secret = credentials.secrets[credentials.rank] if credentials else b""
     experiment = here.get(folder_of(cluster, name)) or prevailing(hutch_experiments_here(cluster))
