@@ -10,6 +10,7 @@ from beamloop.errors import InputError
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
+from beamloop.science.completeness.reflections import symmetry_of
 
 GEOMETRY_KNOBS = frozenset({"distance_mm", "photon_ev"})  # They replace the geometry's values.
 MAX_CELL_BYTES = 8192
@@ -36,6 +37,12 @@ def storable_cell(text: str) -> str:
         raise InputError("The name of the cell's space group is too long.")
     parse_cell(stored, "the cell, rounded to eight digits as it would be stored")
     return stored if len(text) > MAX_CELL_BYTES else text
+
+
+def given_cell(text: str) -> str:
+    """`storable_cell` for one that is given now. Only this checks the space group, since 0.7.0 stored any."""
+    symmetry_of(parse_cell(stored := storable_cell(text)))
+    return stored
 
 
 def readable_cell(text: str) -> str:

@@ -162,7 +162,7 @@ def write_checked(cluster_file: Path, text: str, inputs: Sequence[Path]) -> list
 
 def _check(cluster: Cluster) -> list[str]:
     """As the edge nodes and the agents do when they start, without compiling any kernel."""
-    from beamloop.control.readable import storable_cell
+    from beamloop.control.readable import given_cell
     from beamloop.edge.settings.file_check import try_reading
     from beamloop.edge.settings.setups import require_storable
     from beamloop.science.cell import read_cell
@@ -170,7 +170,7 @@ def _check(cluster: Cluster) -> list[str]:
     from beamloop.science.reducer import require_fit_for_live_frames
 
     if cluster.indexing.cell:
-        storable_cell(read_cell(cluster.path(cluster.indexing.cell)).text())
+        given_cell(read_cell(cluster.path(cluster.indexing.cell)).text())
     if not (path := cluster.path(cluster.detector.geometry)).exists():
         return [str(path)]
     try:

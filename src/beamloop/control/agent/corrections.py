@@ -36,7 +36,7 @@ from beamloop.control.epoch_map import (
     geometry_writes,
     loaded_geometry_name,
 )
-from beamloop.control.readable import storable_cell
+from beamloop.control.readable import given_cell
 from beamloop.control.reduction import Surveyed
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
@@ -137,7 +137,7 @@ def plan(
                 "A shift moves the current geometry, so it goes with neither `geometry` nor `epochs`."
             )
         request = replace(request, geometry=shifted(_stored(current, catalogue), request.shift_mm).text())
-    cell = current.cell if request.cell is None else storable_cell(parse_cell(request.cell).text())
+    cell = current.cell if request.cell is None else given_cell(parse_cell(request.cell).text())
     target = None
     if request.geometry is not None:
         target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue, surveyed)

@@ -76,6 +76,15 @@ def symmetry_of(cell: Cell, space_group: str = "") -> Symmetry:
     return Symmetry(group.hm, rotations, max(rotations, of_lattice, key=len), group)
 
 
+def with_usable_group(cell: Cell) -> Cell:
+    """The cell, without its space group if that is misspelt or does not fit. Releases up to 0.7.0 stored such cells."""
+    try:
+        symmetry_of(cell)
+    except InputError:
+        return replace(cell, space_group="")
+    return cell
+
+
 def lower_symmetries(cell: Cell, given: Symmetry) -> list[Symmetry]:
     """The subgroups of `given` in which intensities can test it, the lattice's own lowest symmetry last.
 
