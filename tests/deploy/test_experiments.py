@@ -321,3 +321,18 @@ def test_an_earlier_experiment_finds_the_archive_where_it_has_moved(run, tmp_pat
     )
     write_cluster(replace(read_cluster(path), node=nodes), path)
     assert first.node != nodes == chosen_cluster(path, first.experiment).node
+
+
+@pytest.mark.parametrize(
+    "metadata",
+    [
+        'experiment = "lysozyme in a jet"\nearlier_experiments = ["pilot"]',
+        'notes = """\nexperiment = "lysozyme"\n[[node]]\nname = "edge9"\n"""',
+    ],
+)
+def test_a_new_experiment_leaves_metadata_that_looks_like_its_keys_alone(run, tmp_path, metadata):
+    file = tmp_path / "cluster.toml"
+    file.write_text(f"{file.read_text()}\n[metadata]\n{metadata}\n")
+    before = read_cluster(file)
+    assert run("experiment", "new", "team-b")[0] == 0
+    assert read_cluster(file) == replace(before, experiment="team-b", earlier_experiments=("default",))

@@ -1,6 +1,7 @@
 """One experiment is read while the next runs on its ports."""
 
 import asyncio
+import json
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control.store import Store
 from beamloop.control.store.etcd.stored import serve_stored
+from beamloop.deploy.kept_settings import KEPT_FILE
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.deploy.waking import keepers_of, moved
@@ -99,3 +101,35 @@ def test_a_stopped_etcd_member_is_read_alone_on_other_ports(tmp_path):
     before = files(), (tmp_path / "data/store1").stat().st_mtime_ns  # The folder may be full or read-only.
     asyncio.run(read())
     assert (files(), (tmp_path / "data/store1").stat().st_mtime_ns) == before
+
+
+@before_identities
+def test_an_export_on_another_machine_has_the_settings_of_the_earlier_team(folder):  # noqa: F811
+    def name_proposal(proposal):
+        write_cluster(replace(read_cluster(file), metadata={"proposal": proposal}, folder="."), file)
+
+    file = folder / "cluster.toml"
+    name_proposal("first team")
+    run(folder, "experiment", "new", "next")
+    name_proposal("next team")
+    laptop = shutil.copytree(folder, folder / "laptop", ignore=shutil.ignore_patterns("data", "laptop"))
+    command = [sys.executable, "-m", "beamloop", "experiment", "serve", "default"]
+    with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as serving:
+        try:
+            read_until(serving, "Serving")
+            run(laptop, "export", "--experiment", "default")
+            (folder / "data" / KEPT_FILE).unlink()
+            with pytest.raises(AssertionError, match="The settings of default are not known"):
+                run(laptop, "export", "--experiment", "default", "--out", "again")
+        finally:
+            serving.terminate()
+    assert json.loads((laptop / "export/manifest.json").read_text())["metadata"] == {"proposal": "first team"}
+
+
+@before_identities
+def test_a_stopped_cluster_is_exported_without_a_node_whose_folder_is_gone(folder, expected):  # noqa: F811
+    shutil.rmtree(folder / "data/edge1")
+    with pytest.raises(AssertionError, match="edge1"):
+        run(folder, "export")
+    run(folder, "export", "--without", "edge1")
+    assert exported_hits(folder / "export") == expected["hits"]

@@ -19,10 +19,21 @@ from beamloop.control.log.control_log import ControlLog
 from beamloop.control.members.client import ANSWER_WITHIN_S
 from beamloop.control.members.protocol import AskMembers, MembersTold
 from beamloop.control.store import Store, open_store
-from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
+from beamloop.deploy.experiments import check_one_experiment, chosen_cluster, has_kept_file
+from beamloop.deploy.kept_settings import with_kept_settings
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
-from beamloop.deploy.waking import can_wake, keepers_of, moved, reading_address, stores_gone, survey, woken
+from beamloop.deploy.waking import (
+    can_wake,
+    keepers_of,
+    lies_here,
+    moved,
+    reading_address,
+    runs_here,
+    stores_gone,
+    survey,
+    woken,
+)
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.ledger.publishing.published import RESULTS_PREFIX, decode_result
 from beamloop.model.epochs import Epoch, Watermark
@@ -76,13 +87,24 @@ async def open_cluster(
     while (changed := (await present_members(as_served)).applied_to(cluster)) != cluster:
         cluster, stopped = changed, [node for node in keepers_of(changed) if node not in running]
         as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
-    gone = stores_gone(cluster, read_cluster(cluster_file))
+    today = read_cluster(cluster_file)
+    gone = stores_gone(cluster, today)
+
+    async def stored(reached: Cluster) -> Snapshot:
+        host = host_in(reached, name)
+        if reached.experiment != today.experiment and not has_kept_file(reached):
+            reached = await with_kept_settings(host, reached)
+        return await _stored_snapshot(host, reached)
+
     stores = [node for node in as_served.nodes("store") if node.name not in gone]
     served, _ = await survey(as_served, stores or as_served.nodes("edge"))
-    if not served and all(can_wake(cluster, node) or node.name in gone for node in stopped):
+    # A node of this machine whose folder is gone stays silent, as it would in a running cluster.
+    all_here = all(runs_here(node) or node.name in gone for node in stopped)
+    if not served and all_here and any(lies_here(cluster, node) for node in stopped if node.role == "edge"):
+        names = [node.name for node in stopped if can_wake(cluster, node)]
         cluster = moved(cluster, dict(zip((node.name for node in stopped), free_addresses(), strict=False)))
-        async with woken(cluster, [node.name for node in stopped if node.name not in gone]):
-            yield await _stored_snapshot(host_in(cluster, name), cluster)
+        async with woken(cluster, names):
+            yield await stored(cluster)
         return
     if not served:
         found = f"Another experiment is running: {refusals[0].difference}" if refusals else "No node answers."
@@ -90,7 +112,7 @@ async def open_cluster(
             f"{found} The data folder {cluster.experiment_folder} does not hold every node's records. Run "
             f"`beamloop experiment serve {cluster.experiment}` on each machine that has some, and try again."
         )
-    yield await _stored_snapshot(host_in(as_served, name), as_served)
+    yield await stored(as_served)
 
 
 async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snapshot:

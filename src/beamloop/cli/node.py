@@ -41,8 +41,9 @@ def node(
     from beamloop.control.earlier.folders import RealEarlierFolders
     from beamloop.control.earlier.links import note_data
     from beamloop.deploy.allocation import with_brokers
-    from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
+    from beamloop.deploy.experiments import chosen_cluster
     from beamloop.deploy.joining import as_member, found_if_alone
+    from beamloop.deploy.kept_settings import KEPT_FILE
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.members import earlier_experiments, present_members
     from beamloop.deploy.process import run_process, tune_for

@@ -1,39 +1,32 @@
 """Reading and writing the cluster file."""
 
 import os
-import re
 import shutil
 import tomllib
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node, Role
 from beamloop.errors import InputError
 
 _NEEDED: dict[Role, int] = {"edge": 2, "store": 1, "agent": 1, "ledger": 1, "api": 1}
-# From its heading to its last key, so that a comment above the next table stays.
-_NODE_TABLE = re.compile(
-    r"^[ \t]*\[\[ *node *\]\].*\n(?:(?:[ \t]*(?:#.*)?\r?\n)*[ \t]*[^\[#\s].*\n)*", re.MULTILINE
-)
 
 
 def read_cluster(path: Path) -> Cluster:
     """Read a cluster file. Raises `InputError` if it cannot be read, is not valid, or lacks a needed node."""
     try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        folder = path.resolve().parent / str(table.get("folder", ""))
-        cluster = msgspec.convert(table | {"folder": str(folder)}, Cluster)
+        cluster = parse_cluster(path.read_text(encoding="utf-8-sig"), path)
     except OSError as error:
         raise InputError(
             f"Cannot read {path}: {error.strerror}. `beamloop init` writes a cluster file."
         ) from None
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text ({error}). Save it as UTF-8.") from None
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise InputError(f"{path}: {error}. `beamloop reference cluster-file` lists the keys.") from None
     for role, least in _NEEDED.items():
         if (count := len(cluster.nodes(role))) < least:
             raise InputError(
@@ -45,6 +38,16 @@ def read_cluster(path: Path) -> Cluster:
             "docs/how-to/user-metrics.md has an example."
         )
     return cluster
+
+
+def parse_cluster(text: str, path: Path) -> Cluster:
+    """The cluster that this text would describe at `path`. Raises `InputError` if it is not valid."""
+    try:
+        table = tomllib.loads(text)
+        folder = path.resolve().parent / str(table.get("folder", ""))
+        return msgspec.convert(table | {"folder": str(folder)}, Cluster)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise InputError(f"{path}: {error}. `beamloop reference cluster-file` lists the keys.") from None
 
 
 def write_cluster(cluster: Cluster, path: Path) -> None:
@@ -87,27 +90,36 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def write_nodes(nodes: Sequence[Node], path: Path) -> None:
-    """Make the file list these nodes. Where each has a `[[node]]` table, the rest of the text stays as it is."""
-    listed = {node.name: node for node in read_cluster(path).node}
-    if listed == (wanted := {node.name: node for node in nodes}):
+def write_nodes(nodes: Sequence[Node], path: Path, **keys: Any) -> None:
+    """Make the file list these nodes, and have these top-level keys. Its other text and its comments stay.
+
+    The file is replaced only once the new text has been read back, and says what was meant.
+    """
+    import tomlkit  # Only a few commands edit the file, and every process reads it.
+
+    before = read_cluster(path)
+    listed, wanted = ({node.name: node for node in it} for it in (before.node, nodes))
+    if listed == wanted and not keys:
         return
-    text = path.read_bytes().decode("utf-8-sig") + "\n"
-
-    def table_of(node: Node) -> str:
-        return f"[[node]]\n{msgspec.toml.encode(node).decode()}"
-
-    def kept(table: re.Match[str]) -> str:
-        if not (node := wanted.get(tomllib.loads(table[0])["node"][0]["name"])):
-            return ""
-        return table[0] if node == listed[node.name] else table_of(node)
-
-    if _NODE_TABLE.search(text):
-        added = (f"{table_of(it)}\n" for it in nodes if it.name not in listed)
-        edited = (_NODE_TABLE.sub(kept, text) + "".join(added)).encode()
-    else:
-        edited = msgspec.toml.encode(tomllib.loads(text) | {"node": nodes})
     try:
-        replace_file(path, edited)
+        document: Any = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+        document.update(keys)
+        tables = document["node"]
+        for place, old in reversed(list(enumerate(before.node))):
+            if old.name not in wanted:
+                del tables[place]
+            elif wanted[old.name] != old:
+                tables[place] = msgspec.to_builtins(wanted[old.name])
+        for node in nodes:
+            if node.name not in listed:
+                tables.append(msgspec.to_builtins(node))
+        text = tomlkit.dumps(document)
+        after = parse_cluster(text, path)
+        meant = replace(before, node=after.node, **keys)
+        if msgspec.json.encode(after) != msgspec.json.encode(meant) or set(after.node) != set(nodes):
+            raise InputError(
+                f"Cannot edit {path} safely. Write each node as a [[node]] table, and try again."
+            )
+        replace_file(path, text.encode())
     except OSError as error:
         raise InputError(f"Cannot write {path}: {error.strerror}.") from None

@@ -5,7 +5,6 @@ Each function sees only this machine's part of an experiment.
 
 import datetime
 import fcntl
-import json
 import logging
 import os
 import re
@@ -17,8 +16,9 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
-from beamloop.config.file import read_cluster, replace_file, write_cluster, write_nodes
+from beamloop.config.file import read_cluster, write_cluster, write_nodes
 from beamloop.config.members import MemberList
+from beamloop.deploy.kept_settings import KEPT_FILE
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
 from beamloop.net.access import experiments_here, members_here
@@ -26,9 +26,6 @@ from beamloop.net.members_file import encode_members
 from beamloop.net.stamps import DELETED_PREFIX, files_in, prevailing
 
 log = logging.getLogger(__name__)
-
-KEPT_FILE = ".cluster.toml"  # The cluster file that the experiment last ran with.
-_KEY = r"""^[ \t]*(["']?){}\1[ \t]*=[ \t]*("[^"]*"|'[^']*'|\[[^\]]*\])"""
 
 
 class Experiment(msgspec.Struct, frozen=True):
@@ -50,8 +47,14 @@ def chosen_cluster(cluster_file: Path, name: str | None) -> Cluster:
     return members_here(chosen).applied_to(chosen)
 
 
+def has_kept_file(cluster: Cluster) -> bool:
+    with suppress(InputError):
+        return bool(read_cluster(cluster.experiment_folder / KEPT_FILE))
+    return False
+
+
 def keep_cluster_file(cluster: Cluster) -> None:
-    with suppress(OSError):  # Without it, today's file stands in.
+    with suppress(OSError):  # `start_next` tries again, and other machines keep it too.
         write_cluster(cluster, cluster.experiment_folder / KEPT_FILE)
 
 
@@ -95,16 +98,11 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
             )
         if not (current.experiment_folder / KEPT_FILE).exists():
             keep_cluster_file(current)
-        target = cluster_file.resolve()
-        draft = target.with_name(f".{target.name}.next")  # The nodes and the name change together.
-        try:
-            shutil.copy(target, draft)
-            write_nodes(nodes_in_service(current, members_here(current)), draft)
-            replace_file(target, _naming(draft.read_bytes().decode("utf-8-sig"), current, name).encode())
-        except OSError as error:
-            raise InputError(f"Cannot write {cluster_file}: {error.strerror}.") from None
-        finally:
-            draft.unlink(missing_ok=True)
+        earlier = [
+            it for it in dict.fromkeys([*current.earlier_experiments, current.experiment]) if it != name
+        ]
+        nodes = nodes_in_service(current, members_here(current))
+        write_nodes(nodes, cluster_file, experiment=name, earlier_experiments=earlier)
     return read_cluster(cluster_file)
 
 
@@ -172,23 +170,13 @@ def _mark_deleted(current: Cluster, identities: set[str], members: MemberList) -
         (folder / (DELETED_PREFIX + identity)).write_bytes(encode_members(members))
 
 
-def _naming(text: str, current: Cluster, name: str) -> str:
-    """The text of a cluster file, with `name` as its experiment."""
-    earlier = [it for it in dict.fromkeys([*current.earlier_experiments, current.experiment]) if it != name]
-    for key, value in ("earlier_experiments", earlier), ("experiment", name):
-        line = f"{key} = {json.dumps(value)}"
-        edited, count = re.subn(_KEY.format(key), line, text, count=1, flags=re.MULTILINE)
-        text = edited if count else f"{line}\n{text}"
-    return text
-
-
 def _as_it_ran(current: Cluster, name: str) -> Cluster:
     cluster = replace(current, experiment=name)
     if (kept := cluster.experiment_folder / KEPT_FILE).is_file():
         try:
             cluster = read_cluster(kept)
         except InputError as error:
-            log.warning("Today's cluster file stands in for the one that was kept. %s", error)
+            log.warning("The nodes are taken from today's cluster file. %s", error)
     cluster = replace(
         cluster, experiment=name, data=current.data, folder=current.folder, credentials=current.credentials
     )

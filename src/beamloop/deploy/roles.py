@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from beamloop.config.cluster import Cluster, Node, Role
+from beamloop.deploy.kept_settings import serve_kept_file
 from beamloop.net.access import folder_of
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -41,6 +42,7 @@ async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
     if node.role == "edge":
         WatermarkReplica(host, storage.router, marks_folder=False)
     answer_health(storage.router, lambda: Health(members=host.membership.members.known))
+    serve_kept_file(storage.router, host, cluster)
     await storage.run(tend=False)
 
 

@@ -30,13 +30,13 @@ def keepers_of(cluster: Cluster) -> list[Node]:
 
 def lies_here(cluster: Cluster, node: Node) -> bool:
     with suppress(OSError):  # Its disk is dead.
-        return folder_of(cluster, node.name).is_dir() and _runs_here(node)
+        return folder_of(cluster, node.name).is_dir() and runs_here(node)
     return False
 
 
 def can_wake(cluster: Cluster, node: Node) -> bool:
     """A store node is woken even if its disk was replaced. It is empty then, and the control log has the epochs."""
-    return lies_here(cluster, node) or (node.role == "store" and _runs_here(node))
+    return lies_here(cluster, node) or (node.role == "store" and runs_here(node))
 
 
 def stores_gone(cluster: Cluster, today: Cluster) -> set[str]:
@@ -45,11 +45,11 @@ def stores_gone(cluster: Cluster, today: Cluster) -> set[str]:
     return {
         node.name
         for node in cluster.nodes("store")
-        if not _runs_here(node) and split_address(node.address)[0] not in hosts
+        if not runs_here(node) and split_address(node.address)[0] not in hosts
     }
 
 
-def _runs_here(node: Node) -> bool:
+def runs_here(node: Node) -> bool:
     """`machine` may be only a label for `up --machine`, but a node always runs where its address is."""
     return any(map(is_here, (machine_of(node), split_address(node.address)[0])))
 
