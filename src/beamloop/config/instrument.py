@@ -4,7 +4,7 @@ import math
 import re
 from contextlib import suppress
 from ipaddress import IPv4Address
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
 
 import msgspec
@@ -27,6 +27,7 @@ REDUCTION_KNOBS = (
 )
 ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
 DEFAULT_COUNTER_LAG_S = 0.25
+FLOAT32_STEP = 2.0**-23  # Between neighbouring numbers, relative to their size.
 # A knob with one of these words in its name changes what flows to the jet, so the beam sees its effect later.
 # "pump" is not among them, since it usually means the laser of a pump-probe experiment.
 _FLOW_WORDS = frozenset(
@@ -118,7 +119,20 @@ def same_position(first: float | str, second: float | str, tolerance: float) -> 
     """Whether two values of a knob with this tolerance are one position."""
     if isinstance(first, str) or isinstance(second, str):
         return first == second
-    return abs(first - second) <= tolerance
+    return bool(same_reading(first, second, tolerance))
+
+
+def same_reading(first: Any, second: Any, tolerance: Any = 0.0) -> Any:
+    """The one rule for whether measured numbers are the same. They may be arrays."""
+    return abs(first - second) <= leeway(abs(first) / 2 + abs(second) / 2, tolerance)
+
+
+def leeway(size: Any, tolerance: Any = 0.0) -> Any:
+    """How far apart two readings of this size may lie: the tolerance, and what rounding to float32 can add.
+
+    Numbers that are too large for a float32 to hold their fractions are ids or times, which never pass through one.
+    """
+    return tolerance + (abs(size) < 1 / FLOAT32_STEP) * abs(size) * FLOAT32_STEP
 
 
 def _sets_flow(knob: str) -> bool:
