@@ -1,4 +1,4 @@
-"""A frame's values are stored with its row on every path, and never where an older build would meet them."""
+"""A frame's values are stored with its row on every path."""
 
 import asyncio
 from collections import Counter
@@ -7,15 +7,15 @@ import msgspec
 import numpy as np
 import pytest
 
+from beamloop.config.members import VALUES_FORMAT
 from beamloop.errors import InputError
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.model.values import MISSING_INT, pack_values, sheets_in
 from beamloop.net import health
-from beamloop.net.calls import Caller
 from beamloop.sim.seeded.standins import pixels_for
-from beamloop.storage.batch import VERSION, Batch, parse_lots
+from beamloop.storage.batch import Batch, parse_lots
 from beamloop.storage.tables import pack_tables, unpack_tables
-from tests.edge.test_rows_ahead import BOTH_LANES, LANE, OneLane
+from tests.edge.test_rows_ahead import BOTH_LANES, OneLane
 from tests.storage.site import info_for, records_for
 
 DECLARED = {"pulse_id": "int", "x_um": "float"}
@@ -47,10 +47,6 @@ class WithValues(OneLane):
             copies.update(lines["frame"].tolist())
         return copies
 
-    async def alarms(self):
-        caller = Caller(self.world.host("operator"), self.edges[LANE % 2].address)
-        return (await caller.call(health.HealthRequest(), health.Health, timeout_s=1)).alarms
-
 
 @BOTH_LANES
 def test_values_are_saved_twice_with_rows_that_go_ahead_and_with_whole_records(threads):
@@ -69,22 +65,20 @@ def test_values_are_saved_twice_with_rows_that_go_ahead_and_with_whole_records(t
     assert len(site.saved_at) == 4200 and min(copies[frame] for frame in site.saved_at) >= 2
 
 
-@pytest.mark.parametrize(
-    ("declared", "newest_format", "words"), [(DECLARED, 2, "Install the new build"), ({}, 3, "Declare them")]
-)
-def test_frames_are_saved_in_the_old_form_with_an_alarm_while_an_older_build_may_read_them(
-    declared, newest_format, words, monkeypatch
-):
-    monkeypatch.setattr(health, "NEWEST_FORMAT", newest_format)
+@pytest.mark.parametrize("declared", [DECLARED, {}])
+def test_no_frame_is_acknowledged_without_its_values_whatever_other_nodes_say(declared, monkeypatch):
+    monkeypatch.setattr(health, "NEWEST_FORMAT", 2)
     site = WithValues(declared, edges=2)
+    hosts = []
 
     async def story():
         await site.begin(1)
-        assert any(it.startswith("values:") and words in it for it in await site.alarms())
+        hosts.extend(site.world.hosts.values())
 
     site.world.run(story())
-    assert len(site.saved_at) == 4000
-    assert {batch.header.version for batch in site.batches(Kind.FRAMES)} == {VERSION}
+    copies = site.copies_with_values(Kind.FRAMES)
+    assert len(site.saved_at) == 4000 and min(copies[frame] for frame in site.saved_at) >= 2
+    assert max(it.membership.members.known.stored_format for it in hosts) == VALUES_FORMAT
 
 
 def test_readers_of_rows_and_peaks_pass_over_the_values():

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple, NoReturn
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.config.members import MemberList
+from beamloop.config.members import VALUES_FORMAT, MemberList
 from beamloop.control.earlier.service import HandOver
 from beamloop.control.earlier.spares import archived_twice
 from beamloop.control.log.watermarks import WatermarkReplica
@@ -51,7 +51,6 @@ from beamloop.edge.settings.in_force import AskInForce
 from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.edge.settings.setup_transfer import SetupServer
 from beamloop.edge.settings.setups import SetupSaver, require_storable
-from beamloop.edge.values_gate import ValuesGate
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused
 from beamloop.model.records import Kind, Records
 from beamloop.net import compiled
@@ -132,7 +131,6 @@ class Edge:
         self._live, self._ring = live, live.ring
         live.followers.tell = self._answer_all
         self._storage, self.copies = storage, SecondCopies(storage.log, storage.writer)
-        self.values_gate = ValuesGate(host, cluster, storage)
         self._saving: dict[_Save, None] = {}  # Oldest first.
         self._credits, self._disks_short_until = Credits(), 0.0
         self._senders: list[_Sender] = []
@@ -204,7 +202,7 @@ class Edge:
                     self._reject(sender, block)
                 else:
                     if block.records.values:
-                        block = replace(block, records=self.values_gate.passed(block.records))
+                        self._host.membership.members.raise_format(VALUES_FORMAT)
                     self._waiting.append((sender, block))
                     self._unsaved_bytes += len(block.records.bulk)
                     self._arrived.set()
@@ -271,7 +269,7 @@ class Edge:
 
     def health(self, reducer_alarms: list[str]) -> Health:
         (reason, rejected_at), deferred = self._rejection, len(self._storage.writer.deferred)
-        alarms = self._storage.alarms() + reducer_alarms + self.values_gate.alarms()
+        alarms = self._storage.alarms() + reducer_alarms
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
         if self.listening and self._host.now() > self._wide_at + NARROW_ALARM_AFTER_S:
@@ -474,9 +472,7 @@ async def run(
         tasks.create_task(live.run())
         tasks.create_task(hand_over.run())
         tasks.create_task(paths.run())
-        tasks.create_task(edge.values_gate.run())
         await live.started.wait()
-        await edge.values_gate.wait()
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())

@@ -35,6 +35,11 @@ class Members:
                 if not waiter.done():
                     waiter.set_result(None)
 
+    def raise_format(self, stored_format: int) -> None:
+        """Call it before storing something that only builds with this format can read."""
+        if self.known.stored_format < stored_format:
+            self.learn(MemberList(stored_format=stored_format))
+
     def refusal(self, name: str) -> str:
         """Why this node takes nothing new. Empty if it is active."""
         if (stage := self.known.stage(name)) == Stage.ACTIVE:
