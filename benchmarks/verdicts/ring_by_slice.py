@@ -67,15 +67,13 @@ def main() -> None:
                 ended_epochs(snapshot.map, snapshot.results),
                 Grid.at(snapshot.cluster.detector.rate_hz),
             )
-            with closing(RangeReader(snapshot.host, snapshot.holders, patient=True)) as ranges:
-                with options.out.open("w", newline="") as file:
-                    (table := csv.writer(file)).writerow(COLUMNS)
-                    async for row in slices_of(ranges, epochs, grid.slice_frames):
-                        table.writerow(row)
-                if ranges.silent:
-                    raise SystemExit(
-                        f"Frames may be lacking, since these nodes are silent: {sorted(ranges.silent)}"
-                    )
+            with (
+                closing(RangeReader(snapshot.host, snapshot.holders, patient=True)) as ranges,
+                options.out.open("w", newline="") as file,
+            ):
+                (table := csv.writer(file)).writerow(COLUMNS)
+                async for row in slices_of(ranges, epochs, grid.slice_frames):
+                    table.writerow(row)
 
     run_to_end("audit", write)
 

@@ -19,7 +19,6 @@ from beamloop.control.log.control_log import ControlLog
 from beamloop.control.store import open_store
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
-from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import Delivery
 from beamloop.storage.frame_range import RangeReader
 from tests.adapters.stream2 import end, image, start
@@ -356,7 +355,7 @@ def test_a_forgotten_series_is_counted_though_it_is_saved_after_the_next(restart
         assert known.locate(2, 0).out_of_turn and not known.locate(3, 0).out_of_turn
         epochs = [replace(it, end_frame=known.final_end(it)) for it in known.epochs]
         ranges = RangeReader(host, beamline.cluster.nodes("edge"))
-        assert not await find_unplaced(ranges, epochs, 100, BatchSet())
+        assert not await find_unplaced(ranges, epochs, 100)
 
     beamline.run(story)
 

@@ -1,7 +1,7 @@
 """Finding and reading batches by run and frame range, against nodes in virtual time."""
 
 import asyncio
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import numpy as np
 import pytest
@@ -10,7 +10,7 @@ from beamloop.errors import Corrupt
 from beamloop.model.records import CRYSTAL, OUTCOME, BatchId, Kind, Records
 from beamloop.storage.batch import Batch, parse_lots
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.frame_range import Incomplete, RangeReader
 from beamloop.storage.protocol import AskRange
 from beamloop.storage.segment import segment_name, write
 from beamloop.storage.segments import frame_index
@@ -119,7 +119,7 @@ def test_each_reading_takes_one_more_copy_and_passes_over_a_node_that_fails(lost
 
     async def story():
         await site.start(lanes=0)
-        with closing(RangeReader(site.world.host("reader"), site.edges)) as reader:
+        with closing(RangeReader(site.world.host("reader"), site.edges, partial=True)) as reader:
             held = await reader.locate(WANTED)
             if lost:
                 site.world.kill(lost)
@@ -170,5 +170,24 @@ def test_any_range_finds_all_its_batches_and_of_frames_only_their_neighbours(ear
             needed, found = with_rows_in(batches, request), await locate(site, request)
             assert needed <= found
             assert earlier_release or sum(batch.stream == FRAMES for batch in found - needed) <= 2
+
+    site.world.run(story())
+
+
+@pytest.mark.parametrize("partial", [False, True])
+def test_a_read_is_whole_or_raises_unless_the_caller_can_use_less(partial):
+    site, _ = site_with_a_long_log()
+
+    async def story():
+        await site.start(lanes=0)
+        with closing(RangeReader(site.world.host("reader"), site.edges, partial=partial)) as reader:
+            listed = BatchSet.union((held := await reader.locate(WANTED)).values())
+            for node in site.edges:
+                site.world.kill(node.name)
+            with nullcontext() if partial else pytest.raises(Incomplete, match="none of them gave"):
+                await reader.read(held, lambda _: None)
+            assert listed and reader.unread == listed
+            with nullcontext() if partial else pytest.raises(Incomplete, match=r"edge0.*not answering"):
+                await reader.locate(WANTED)
 
     site.world.run(story())

@@ -148,12 +148,12 @@ async def audit_records(
     """
     reader.geometries, epochs = epoch_map.geometries, ended_epochs(epoch_map, results)
     recount = recount or partial(_recount, host, nodes, reader)
-    with closing(RangeReader(host, nodes, patient=True)) as ranges:
+    with closing(RangeReader(host, nodes, patient=True, partial=True)) as ranges:
         await ranges.probe()
         mark = due or epoch_map.watermark
         unplaced = [
             str(it)
-            for it in await find_unplaced(ranges, epochs, _STRETCH_FRAMES, BatchSet())
+            for it in await find_unplaced(ranges, epochs, _STRETCH_FRAMES)
             if stopped or (mark and (it.run, it.first_frame) < (mark.run, mark.frame))
         ]
     epochs = [epoch for epoch in epochs if only is None or epoch.number in only]
@@ -217,7 +217,7 @@ async def _recount(
         return recount.tag_counts()[0], came
 
     with closing(
-        RangeReader(host, [node for node in nodes if node.name not in silent], patient=True)
+        RangeReader(host, [node for node in nodes if node.name not in silent], patient=True, partial=True)
     ) as ranges:
         held = await ranges.locate(part.request)
         unasked = dict(held)

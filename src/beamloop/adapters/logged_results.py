@@ -1,7 +1,7 @@
 """For a tool: the results of old epochs, which have left the control store for the two-copy log."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from functools import partial, reduce
 
 from beamloop.config.cluster import Node
@@ -13,25 +13,32 @@ from beamloop.ledger.publishing.result_log import ResultRecord, fits
 from beamloop.model.results import Result
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.frame_range import Incomplete
 
 
 class LoggedResults:
     """It reads each record once, however often it is asked."""
 
     def __init__(self) -> None:
+        self.silent = frozenset[str]()  # Edge nodes that may hold later results than were last given.
         self._read = BatchSet()
         self._by_epoch = defaultdict[int, list[bytes]](list)
 
     async def added_to(
-        self, stored: Mapping[int, Result], known: EpochMap, host: Host, edges: Iterable[Node]
+        self, stored: Mapping[int, Result], known: EpochMap, host: Host, edges: Sequence[Node]
     ) -> dict[int, Result]:
         """The store's results, which must have been read before this call, with those that it no longer has."""
         if not (absent := set(range(max(stored, default=0))).difference(stored)):
             return dict(sorted(stored.items()))
-        async for records in read_own(host, edges, self._read):
-            if record := ResultRecord.read(records):
-                for value in map(bytes, record.results):
-                    self._by_epoch[decode_result(value).epoch].append(value)
+        try:
+            async for records in read_own(host, edges, self._read):
+                if record := ResultRecord.read(records):
+                    for value in map(bytes, record.results):
+                        self._by_epoch[decode_result(value).epoch].append(value)
+        except Incomplete as error:
+            self.silent = error.silent
+        else:
+            self.silent = frozenset()
         results = dict(stored)
         for number in absent:
             if ours := [value for value in self._by_epoch[number] if fits(decode_result(value), known)]:

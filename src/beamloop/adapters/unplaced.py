@@ -9,7 +9,6 @@ import numpy as np
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import FRAME_KINDS, RowFlag
 from beamloop.storage.batch import Lot
-from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
 
@@ -28,14 +27,9 @@ class Stretch(NamedTuple):
         return f"frames {self.first_frame:,} to {self.end_frame - 1:,} of run {self.run}"
 
 
-async def find_unplaced(
-    ranges: RangeReader, epochs: Sequence[Epoch], most_frames: int, unread: BatchSet
-) -> list[Stretch]:
-    """`epochs` are all of `ended_epochs`. A stretch never crosses a multiple of `most_frames`.
-
-    Batches that a node lists and none gives are added to `unread`.
-    """
-    return [it for gap in _gaps(epochs) for it in await _stretches_in(ranges, gap, most_frames, unread)]
+async def find_unplaced(ranges: RangeReader, epochs: Sequence[Epoch], most_frames: int) -> list[Stretch]:
+    """`epochs` are all of `ended_epochs`. A stretch never crosses a multiple of `most_frames`."""
+    return [it for gap in _gaps(epochs) for it in await _stretches_in(ranges, gap, most_frames)]
 
 
 def _gaps(epochs: Sequence[Epoch]) -> Iterator[AskRange]:
@@ -48,9 +42,7 @@ def _gaps(epochs: Sequence[Epoch]) -> Iterator[AskRange]:
     yield AskRange(*after, _HIGHEST, _HIGHEST)
 
 
-async def _stretches_in(
-    ranges: RangeReader, gap: AskRange, most_frames: int, unread: BatchSet
-) -> list[Stretch]:
+async def _stretches_in(ranges: RangeReader, gap: AskRange, most_frames: int) -> list[Stretch]:
     found: dict[tuple[int, int], Stretch] = {}
 
     def take(lot: Lot) -> None:
@@ -69,7 +61,5 @@ async def _stretches_in(
                 with_hits |= before.with_hits
             found[run, place] = Stretch(run, first, end, with_hits)
 
-    held = await ranges.locate(gap)
-    listed = BatchSet.union(held.values())
-    unread.update(listed - await ranges.read(held, take))
+    await ranges.read(await ranges.locate(gap), take)
     return sorted(found.values())

@@ -1,18 +1,23 @@
-"""Reads the rows and details of a range of frames from many nodes at once, however long their logs are."""
+"""Reads the rows and details of a range of frames from many nodes at once, however long their logs are.
+
+A read is whole, or it raises `Incomplete`. A caller that can use less asks for a `partial` reader, and must pass on
+what that lacks.
+"""
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 from itertools import islice
 
 from beamloop.config.cluster import Node
-from beamloop.errors import BeamloopError
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.records import Kind
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot, parse_lots
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.copies import enough_answered, failure_domains
 from beamloop.storage.protocol import (
     MAX_BATCHES_A_FETCH,
     AskHoldings,
@@ -33,16 +38,43 @@ UNINDEXED_ACCEPTED = (
 )
 
 
+class Incomplete(Unreachable):
+    """Some records are out of reach: they may lie on silent nodes, or were listed and not given."""
+
+    def __init__(self, silent: Collection[str], unread_batches: int = 0) -> None:
+        reasons = [f"The nodes listed {unread_batches:,} batches that none of them gave."] * bool(
+            unread_batches
+        )
+        if silent:
+            reasons.append(
+                f"Records may lie on the nodes {', '.join(sorted(silent))}, which are not answering."
+            )
+        super().__init__(" ".join(reasons))
+        self.silent = frozenset(silent)
+
+
+def require_enough(silent: Collection[str], nodes: Sequence[Node]) -> None:
+    """Raises `Incomplete` if all copies of a batch may be on the silent ones of these nodes."""
+    if silent and (len(silent) == len(nodes) or not enough_answered(silent, failure_domains(nodes))):
+        raise Incomplete(silent)
+
+
 class RangeReader:
     """Reads the records of a range of frames from the nodes' logs.
 
     A node that fails is left out from then on, and others that hold its batches are asked instead.
     """
 
-    def __init__(self, host: Host, nodes: Sequence[Node], *, patient: bool = False) -> None:
-        """A `patient` reader is slowed while the edge's network is full."""
-        self._patient = patient
+    def __init__(
+        self, host: Host, nodes: Sequence[Node], *, patient: bool = False, partial: bool = False
+    ) -> None:
+        """A `patient` reader is slowed while the edge's network is full.
+
+        A `partial` one never raises `Incomplete`. What it lacks is in `silent` and `unread`.
+        """
         self.silent: set[str] = set()
+        self.unread = BatchSet()  # The batches that `read` was asked for, and has not been given since.
+        self._nodes, self._patient, self._partial = nodes, patient, partial
         self._host = host
         self._archives = {node.name for node in nodes if node.role == "archive"}
         self._callers = {node.name: Caller(host, node.address) for node in nodes}
@@ -75,7 +107,10 @@ class RangeReader:
                 return BatchSet()
 
         names = [name for name in self._callers if name not in self.silent]
-        return dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
+        held = dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
+        if not self._partial:
+            require_enough(self.silent, self._nodes)
+        return held
 
     async def without_pixels(self, held: dict[str, BatchSet]) -> BatchSet:
         """Those batches of frames in `held` that are trimmed on every node that answers."""
@@ -100,7 +135,7 @@ class RangeReader:
         What was asked of a node is taken out of `held`, so another call reads each batch from another node.
         Those that are `bare` come as `Kind.ROWS`.
         """
-        came, bare = BatchSet(), bare or BatchSet()
+        listed, came, bare = BatchSet.union(held.values()), BatchSet(), bare or BatchSet()
 
         async def drain(name: str, share: BatchSet, as_rows: bool) -> None:
             ids = iter(share)
@@ -125,6 +160,9 @@ class RangeReader:
                 held[name] -= share
             await asyncio.gather(*(drain(name, share - bare, False) for name, share in shares.items()))
             await asyncio.gather(*(drain(name, share & bare, True) for name, share in shares.items()))
+        self.unread = (self.unread | listed) - came
+        if not self._partial and (lacking := listed - came):
+            raise Incomplete(self.silent, len(lacking))
         return came
 
     def close(self) -> None:

@@ -9,7 +9,6 @@ import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap
-from beamloop.errors import Unreachable
 from beamloop.ledger.counting.frame_classifier import Marks, reader_for
 from beamloop.ledger.counting.rules import disputed_frames, row_rank, traits_of, winning_places
 from beamloop.model.entries import Mark
@@ -19,8 +18,7 @@ from beamloop.model.user_metrics import Population
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
 from beamloop.storage.client import LogClient
-from beamloop.storage.copies import enough_answered, failure_domains
-from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.frame_range import RangeReader, require_enough
 from beamloop.storage.protocol import AskRange
 
 MAX_SECOND_FRAMES = 20_000
@@ -145,7 +143,7 @@ class Frames:
         edges = self._host.membership.members.known.applied_to(self._cluster).nodes("edge")
         if (edges := [node for node in edges if node.name in holdings]) != self._edges:
             self._ranges.close()
-            self._edges, self._ranges = edges, RangeReader(self._host, edges)
+            self._edges, self._ranges = edges, RangeReader(self._host, edges, partial=True)
         self._ranges.silent = {name for name, held in holdings.items() if held is None} & {
             node.name for node in edges
         }
@@ -154,9 +152,8 @@ class Frames:
             await self._ranges.locate(AskRange(epoch.run, frames.start, frames.stop)), lots.append
         )
         second = await self._host.offload(self._joined, lots, epoch, frames)
-        silent = sorted(self._ranges.silent)
-        if second.missing and not enough_answered(silent, failure_domains(edges)):
-            raise Unreachable(f"It waits for the edge nodes {', '.join(silent)}, which are not answering.")
+        if second.missing:
+            require_enough(self._ranges.silent, edges)
         return replace(second, read_s=self._host.now() - began)
 
     def _joined(self, lots: list[Lot], epoch: Epoch, frames: range) -> Second:

@@ -138,12 +138,12 @@ class Source:
             for nodes in (self.cluster.nodes("edge"), self.cluster.nodes("archive"))
         )
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
-        self._ranges = RangeReader(self._host, self._nodes, patient=True)
+        self._ranges = RangeReader(self._host, self._nodes, patient=True, partial=True)
         self._asked_all_at = -math.inf
         self._has_later_values: bool | None = None
         # The edge nodes that were ever silent. Even one may hide a batch, if its partner's disk is old or empty.
-        self.silent_edges = set(snapshot.silent)
-        self.unread = BatchSet()  # Those that a node listed, and none gave.
+        self.silent_edges = set(snapshot.silent | (snapshot.logged.silent if snapshot.logged else set()))
+        self.unread = BatchSet()  # Those that a node listed, and none gave when they were needed.
 
     @property
     def silent(self) -> frozenset[str]:
@@ -164,10 +164,8 @@ class Source:
         """The hits that are stored by now and lie in no epoch. A running cluster first gets time to place them."""
 
         async def look() -> list[Stretch]:
-            found = await find_unplaced(
-                self._ranges, ended_epochs(self.map, self.results), most_frames, self.unread
-            )
-            self._note_silence()
+            found = await find_unplaced(self._ranges, ended_epochs(self.map, self.results), most_frames)
+            self._note_gaps()
             return [it for it in found if it.with_hits]
 
         def passed(snapshot: Snapshot) -> bool:
@@ -197,6 +195,7 @@ class Source:
         new = of_streams(BatchSet.union(held.values()), lambda stream: stream_kind(stream) == Kind.FRAMES)
         chosen = new if len(new) <= most_batches else BatchSet.of(islice(new, most_batches))
         await self._ranges.read({name: its & chosen for name, its in held.items()}, take)
+        self._note_gaps()
         return len(chosen) < len(new)
 
     async def batches_of(self, run: int) -> BatchSet:
@@ -206,7 +205,7 @@ class Source:
         if self.silent and self._host.now() > self._asked_all_at + _ASK_SILENT_EVERY_S:
             await self.ask_all_nodes()
         held = await self._ranges.locate(part.request)
-        self._note_silence()
+        self._note_gaps()
         return held
 
     async def locate_later_values(self, part: Part, pulse_ids: PulseIds | None) -> dict[str, BatchSet]:
@@ -215,7 +214,7 @@ class Source:
         held = (
             await locate_later_values(self._ranges, part.request, pulse_ids) if self._has_later_values else {}
         )
-        self._note_silence()
+        self._note_gaps()
         return held
 
     async def find(self, part: Part, held: dict[str, BatchSet]) -> Found:
@@ -238,10 +237,9 @@ class Source:
 
             listed = BatchSet.union(held.values())
             came = await self._ranges.read(held, take)
-            if listed - came:  # A batch may have moved since it was listed.
-                again = {name: its - came for name, its in (await self.locate(part)).items()}
+            if not listed <= came:  # A batch may have moved since it was listed.
+                again = {name: its - came for name, its in (await self._ranges.locate(part.request)).items()}
                 came.update(await self._ranges.read(again, take))
-                self.unread.update(listed - came)
             peaks.flush()
             mapped = np.asarray(np.memmap(peaks, PEAK, "r")) if peaks.tell() else np.empty(0, PEAK)
         seen = np.frombuffer(traits, TRAITS)
@@ -249,9 +247,9 @@ class Source:
         frames, crystals = winners.tables()
         every = np.unique(seen["frame"])
         pulse_ids = values.pulse_ids(every)
-        listed = BatchSet.union((held := await self.locate_later_values(part, pulse_ids)).values())
+        held = await self.locate_later_values(part, pulse_ids)
         later_values = await self._ranges.read(held, lambda lot: values.add(lot.records))
-        self.unread.update(listed - later_values)
+        self._note_gaps()
         valued = np.union1d(frames["row"]["frame"], numbers)
         places = np.searchsorted(every, valued)
         alone = frames["kind"] == Kind.ROWS
@@ -312,7 +310,8 @@ class Source:
     def _are_wanted(self, rows: Table) -> Array:
         return np.asarray(rows["flags"] & RowFlag.HIT.value != 0)
 
-    def _note_silence(self) -> None:
+    def _note_gaps(self) -> None:
+        self.unread.update(self._ranges.unread)
         self.silent_edges |= self.silent & {node.name for node in self.cluster.nodes("edge")}
 
     async def _in_order(self, found: Found, sizes: Array) -> AsyncGenerator[tuple[int, memoryview], None]:

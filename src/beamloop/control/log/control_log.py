@@ -134,7 +134,7 @@ class ControlLog:
 
         with (
             closing(LogClient(self._host, archives)) as centre,
-            closing(RangeReader(self._host, archives)) as reader,
+            closing(RangeReader(self._host, archives, partial=True)) as reader,
         ):
             held = {name: self.unread(it.batches) for name, it in (await centre.holdings()).items() if it}
             await reader.read(held, take)

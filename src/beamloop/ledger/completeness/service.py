@@ -235,7 +235,7 @@ class CompletenessService:
         if len(self._samples) > MAX_SAMPLES:
             self._samples.popitem(last=False)
         edges = self._host.membership.members.known.read(self._edges)
-        with closing(RangeReader(self._host, edges)) as ranges:
+        with closing(RangeReader(self._host, edges, partial=True)) as ranges:
             await sample.refresh(data_set, StretchReader(self._ledger_state.join, self._edge_log, ranges))
         if self._data_set(question.epoch).left_out != key[1]:  # It changed during the reading.
             self._samples.pop(key, None)

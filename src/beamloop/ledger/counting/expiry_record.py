@@ -4,8 +4,8 @@ No frame's record can tell that an absent frame is no longer expected. So that i
 and only then shown. Expiry records only add to each other, so their order does not matter.
 """
 
-from collections.abc import AsyncIterator, Iterable
-from contextlib import aclosing, suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import aclosing
 
 import msgspec
 import numpy as np
@@ -18,6 +18,7 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
+from beamloop.storage.frame_range import require_enough
 
 
 class ExpiryRecord(msgspec.Struct, frozen=True, tag="pledge-1"):
@@ -47,11 +48,14 @@ def own_records(content: msgspec.Struct) -> Records:
     return Records(Kind.CONTROL_LOG, Author.LEDGER, rows, np.empty(0, DETAIL_TYPE[Kind.CONTROL_LOG]))
 
 
-async def read_own(host: Host, nodes: Iterable[Node], read: BatchSet | None = None) -> AsyncIterator[Records]:
-    """All that ledgers have saved, as far as these nodes answer. It skips the batches in `read`, and adds to them."""
-    read = BatchSet() if read is None else read
+async def read_own(host: Host, nodes: Sequence[Node], read: BatchSet | None = None) -> AsyncIterator[Records]:
+    """All that ledgers have saved. It skips the batches in `read`, and adds to them.
+
+    After the last, it raises `Incomplete` if others may lie on nodes that did not answer.
+    """
+    read, silent = BatchSet() if read is None else read, []
     for node in nodes:
-        with suppress(Unreachable):
+        try:
             async with aclosing(follow(host, node, read.copy(), [Kind.CONTROL_LOG])) as deliveries:
                 async for batches, caught_up in deliveries:
                     for batch, records in batches:
@@ -60,3 +64,6 @@ async def read_own(host: Host, nodes: Iterable[Node], read: BatchSet | None = No
                             yield records
                     if caught_up:
                         break
+        except Unreachable:
+            silent.append(node.name)
+    require_enough(silent, nodes)

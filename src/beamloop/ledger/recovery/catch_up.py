@@ -10,7 +10,7 @@ import heapq
 import logging
 import math
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 
@@ -45,7 +45,7 @@ from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
-from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.frame_range import Incomplete, RangeReader
 from beamloop.storage.protocol import AskRange
 from beamloop.verdicts.jet.upset import BRIEF_S
 
@@ -159,9 +159,14 @@ class CatchUp:
                     else None
                 )
                 if (version := reindexing.version_to_recount(epoch_entries, known)) is not None:
-                    yield await count_version(
-                        ranges, self._join.reader, self._verdicts, epoch_entries, version
-                    )
+                    yield await self._recounted(ranges, epoch_entries, version)
+
+    async def _recounted(self, ranges: RangeReader, epoch_entries: EpochEntries, version: int) -> Superseded:
+        while True:
+            with suppress(Incomplete):
+                return await count_version(ranges, self._join.reader, self._verdicts, epoch_entries, version)
+            await asyncio.sleep(HOLDINGS_TIMEOUT_S)
+            await ranges.probe()
 
     async def run(self) -> None:
         if not self.reading:
@@ -223,13 +228,14 @@ class CatchUp:
         if not ranges:
             return
         located = BatchSet()
-        with closing(RangeReader(self._host, list(self._following.nodes.values()))) as index:
+        nodes = list(self._following.nodes.values())
+        with closing(RangeReader(self._host, nodes)) as index, suppress(Incomplete):
             index.silent.update(self._following.down())
             for request in ranges:
                 located.update(BatchSet.union((await index.locate(request)).values()))
-        await self._read(callers, lambda: located & self._following.deferred)
-        if self._following.enough_without(index.silent) and not located & self._following.deferred:
-            ranges.clear()
+            await self._read(callers, lambda: located & self._following.deferred)
+            if not located & self._following.deferred:
+                ranges.clear()
 
     async def _held(self) -> dict[str, BatchSet]:
         holdings = await self._edge_log.holdings(HOLDINGS_TIMEOUT_S)
@@ -377,17 +383,23 @@ class CatchUp:
 
 
 async def last_saved_commit(
-    host: Host, nodes: Iterable[Node], held: BatchSet, known: epoch_map.EpochMap
+    host: Host, nodes: Sequence[Node], held: BatchSet, known: epoch_map.EpochMap
 ) -> Commit | None:
     """The fullest one whose results the log has, and that rests only on these batches and this map.
 
     After a recovery from the archive, the log may tell of frames and epochs that are gone.
     """
     best = None
-    async for records in read_own(host, nodes):
-        record = ResultRecord.read(records)
-        if record and (commit := record.covers) and record.counted <= held and fits(commit.current, known):
-            best = max(best or commit, commit, key=lambda each: len(each.progress.counted))
+    with suppress(Incomplete):  # An earlier commit only leaves more to be counted before the first result.
+        async for records in read_own(host, nodes):
+            record = ResultRecord.read(records)
+            if (
+                record
+                and (commit := record.covers)
+                and record.counted <= held
+                and fits(commit.current, known)
+            ):
+                best = max(best or commit, commit, key=lambda each: len(each.progress.counted))
     return best
 
 

@@ -41,7 +41,7 @@ async def count_version(
     epoch_entries: EpochEntries,
     version: int,
 ) -> Superseded:
-    """Count the epoch of `epoch_entries` with the outcomes of `version`, as far as the nodes of `ranges` answer."""
+    """Count the epoch of `epoch_entries` with the outcomes of `version`. It may raise `Incomplete`."""
     epoch, grid = epoch_entries.epoch.at_version(version), epoch_entries.grid
     join, review = EpochJoin(grid, reader), VerdictState(grid, config)
     join.pages.cannot_save = True

@@ -55,7 +55,7 @@ class ArchiveIndex:
 
         nodes, held = [node for node in self._nodes() if node.name not in self._silent], {}
         frames = AskRange(epoch.run, int(listed["frame"][0]), int(listed["frame"][-1]) + 1)
-        with closing(RangeReader(self._host, nodes)) as log, suppress(TimeoutError):
+        with closing(RangeReader(self._host, nodes, partial=True)) as log, suppress(TimeoutError):
             async with asyncio.timeout(FIND_TIMEOUT_S):
                 held = await log.locate(frames)
                 await log.read({name: of_streams(it, _is_of_outcomes) for name, it in held.items()}, take)
