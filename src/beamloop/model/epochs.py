@@ -20,6 +20,14 @@ SCREENING = 4  # The rules of new experiments. Raise it with any change of what 
 LEAST_SCREENING = 2  # An older experiment goes on with these, which every build in a rolling restart knows.
 
 
+class Wait(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How long one move of a knob may upset the jet, by what was declared or measured when it was made."""
+
+    upset_s: float | None = None  # None if it was neither.
+    moves: int = 0  # Those on which a measurement rests. 0 for a declaration.
+    ago_s: float = 0.0  # At least so much time lies between the move's end and the first frame of the epoch.
+
+
 class Epoch(msgspec.Struct, frozen=True):
     number: int
     kind: Literal["steady", "transition"]
@@ -57,6 +65,8 @@ class Epoch(msgspec.Struct, frozen=True):
     # A transition for frames that turned up after the map had passed them. It is closed, and never the newest epoch.
     out_of_turn: bool | msgspec.UnsetType = msgspec.UNSET
     cell_given_in: int | msgspec.UnsetType = msgspec.UNSET  # From the `Revision` that gave it `cell`.
+    # By knob, of its newest move, for as long as that could matter. Releases up to 0.7.0 stored none.
+    waits: dict[str, Wait] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def place(self) -> tuple[int, int]:
