@@ -36,6 +36,10 @@ class Commissioning(msgspec.Struct, frozen=True):
     def holds(self) -> bool:
         return self.upset_s is not None and self.revoked_by_s is None and self.moves >= FEWEST_MOVES
 
+    def upset_after(self, lag_s: float) -> float:
+        """If the knob's `lag_s` has been shortened to this since, its upsets end that much later."""
+        return (self.upset_s or 0.0) + max(self.declared_lag_s - lag_s, 0.0)
+
 
 ByKnob = dict[str, Commissioning]
 

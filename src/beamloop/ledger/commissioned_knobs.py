@@ -29,13 +29,9 @@ MERGE_EVERY_S = 1.0
 
 
 def measured_in(by_knob: ByKnob, knobs: Mapping[str, KnobConfig]) -> dict[str, Measured]:
-    """For `KnobMemory.measured`. If a knob's `lag_s` has been shortened since, its upsets end that much later."""
+    """For `KnobMemory.measured`."""
     return {
-        name: Measured(
-            (record.upset_s or 0.0) + max(record.declared_lag_s - knobs[name].declared_lag_s, 0.0),
-            record.moves,
-            record.last_epoch,
-        )
+        name: Measured(record.upset_after(knobs[name].declared_lag_s), record.moves, record.last_epoch)
         for name, record in by_knob.items()
         if record.holds and name in knobs
     }

@@ -72,6 +72,8 @@ class Pair(NamedTuple):
     gap_s: float
     between: Between = NOTHING_BETWEEN
     move_s: float | None = None  # The part of the gap that has frames, if one move is all that lies in it.
+    # The earlier stay ended within the wait of another knob, whose effect may show only in the later one.
+    in_doubt: bool = False
 
 
 class Terms(NamedTuple):
@@ -100,7 +102,7 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     if "resolution" in ends:
         ends["resolution"] = ends["resolution"].widened(math.log1p(terms.resolution_doubt))
     changes = {metric: _on_both_routes(pair, metric, ratio) for metric, ratio in ends.items()}
-    if not pair.later.has_settled:
+    if pair.in_doubt or not pair.later.has_settled:
         changes = {metric: _Change.of(change.ends, _ANYTHING) for metric, change in changes.items()}
     ratios = {metric: change.ratio for metric, change in changes.items()}
     new, old = (pair.earlier.end, pair.later.start) if backwards else (pair.later.start, pair.earlier.end)
@@ -121,7 +123,16 @@ def judge(pair: Pair, terms: Terms, config: VerdictConfig) -> Verdict:
     drift = changes["hit_rate"].gap.variance if changes else 0.0
     least = float(least_drift(JET.walk_at(pair.later.lessons.jet.belief, HOPEFUL_SHARE), pair.gap_s))
     question = Question(
-        calls, limits, ratios, pair.earlier, pair.later, pair.gap_s, drift, least, terms.is_open
+        calls,
+        limits,
+        ratios,
+        pair.earlier,
+        pair.later,
+        pair.gap_s,
+        drift,
+        least,
+        terms.is_open,
+        pair.in_doubt,
     )
     empty = _on_an_empty_stay(pair, terms)
     words = Words(*empty, "see_detail") if empty else explain(question)
@@ -204,7 +215,7 @@ def _on_an_empty_stay(pair: Pair, terms: Terms) -> tuple[str, str] | None:
 
 def _stopped_the_jet(pair: Pair) -> bool:
     earlier, later, hit_rate = pair.earlier, pair.later, _last_hit_rate(pair.earlier)
-    if pair.move_s is None or not hit_rate:
+    if pair.move_s is None or pair.in_doubt or not hit_rate:
         return False
     old = earlier.stoppage._replace(unseen_s=earlier.stoppage.unseen_s + pair.gap_s - pair.move_s)
     wait_s, watched_s = max(later.wait_s, BRIEF_S), earlier.lessons.watched_s

@@ -225,7 +225,8 @@ def weigh(
     lost_s = np.count_nonzero(stay.tallies["blocked"] == 1) * slice_s
     if mean.seconds + lost_s < bound.wait_s:
         # The stay may end while it is still upset, so the next call must also hold against the level before it.
-        last = _reaching_to(last, earlier.log_values)
+        lessons = replace(lessons, settled_values=earlier.settled_values or earlier.log_values)
+        last = _reaching_to(last, lessons.settled_values)
     return Evidence(
         lessons,
         mean,

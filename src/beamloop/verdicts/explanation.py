@@ -33,6 +33,7 @@ class Question(NamedTuple):
     gap_variance: float  # Of what the jet may have done in the gap.
     least_gap_variance: float  # What that could come down to, if the jet went on to hold steady.
     is_open: bool  # The later epoch is still taking frames.
+    in_doubt: bool = False  # As in `Pair`.
 
     @property
     def called(self) -> set[str]:
@@ -89,6 +90,9 @@ def _on_the_rates(question: Question) -> Words:
         return Words(short, "Nothing was indexed at either setting.", "see_detail")
     if calls["yield"] != "undecided":
         return Words(short, _zero_on_one_side(limits))
+    if question.in_doubt:
+        detail = f"Waiting will not help: {_left_too_soon('earlier', question.earlier)}"
+        return Words(CANNOT_TELL, detail, "see_detail")
     known, helps, wait_s = _known(limits), _waiting_helps(question), question.later.wait_s
     if question.is_open and not question.later.has_settled and wait_s > BRIEF_S:
         detail = f"This move may upset the jet, so no verdict comes in its first {wait_s:.1f} s."
@@ -173,15 +177,19 @@ def _giving_up_hides(question: Question) -> bool:
     return -math.log1p(-share) > math.sqrt(question.ratios["yield"].variance)
 
 
+def _left_too_soon(which: str, stay: Evidence) -> str:
+    return (
+        f"the {which} setting was left after {stay.seconds:.1f} s, while its move may still have upset the "
+        f"jet. Stay for at least {stay.wait_s:.1f} s."
+    )
+
+
 def _cause(question: Question) -> str:
     ratio, earlier, later = question.ratios["yield"], question.earlier.end, question.later.start
     before, after = (each.estimates["yield"].variance for each in (earlier, later))
     for which, stay in ("later", question.later), ("earlier", question.earlier):
         if not stay.has_settled and (which == "later" or stay.wait_s > BRIEF_S):
-            return (
-                f"the {which} setting was left after {stay.seconds:.1f} s, while its move may still have upset the "
-                f"jet. Stay for at least {stay.wait_s:.1f} s."
-            )
+            return _left_too_soon(which, stay)
     if _giving_up_hides(question):
         return "hits that hung or killed the indexer, or were lost, may have lattices. `beamloop reindex` tries again."
     if _loss_hides(ratio):

@@ -30,6 +30,8 @@ class Lessons:
     agreement: float = 0.0  # The chance that two hits close together show the same crystal.
     unreturned: Unreturned | None = None
     shams: Floats = field(default_factory=lambda: np.zeros(0))  # The counts that `verdicts.shams` keeps.
+    # If the epoch ended within its wait: the `log_values` of the last one that did not.
+    settled_values: dict[str, float] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         for name in "index_rate", "resolution":  # Checkpoints of earlier releases lack the roughest wander.

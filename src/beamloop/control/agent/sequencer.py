@@ -9,6 +9,7 @@
 """
 
 import math
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, RELOAD
 from beamloop.control import reduction
-from beamloop.control.agent import corrections
+from beamloop.control.agent import corrections, waits
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.clearance import Clearance
 from beamloop.control.agent.command_log import CommandLog
@@ -41,6 +42,7 @@ from beamloop.control.agent.settle_detector import Rest, SettleDetector
 from beamloop.control.agent.settling import setting_at, settle
 from beamloop.control.agent.state import HEAD_KEY, AgentState, Change, Changes, Order
 from beamloop.control.agent.timeline import Timeline
+from beamloop.control.commissioned import ByKnob
 from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import GEOMETRY_KNOBS
@@ -83,6 +85,7 @@ class Sequencer:
         self.unknown_fields = UnknownFields()
         self.other_past = corrections.OtherPast(timeline.highest_used_run)
         self.surveyed = reduction.Surveyed()
+        self.commissioned: ByKnob = {}  # As the store last had it.
         self.energy = KnobEnergy(cluster.instrument, head, steady=self.steady)
         self._cluster = cluster
         self._config = config = cluster.instrument
@@ -481,7 +484,7 @@ class Sequencer:
             self.head,
             settle(self._config, self.head, reading, self.catalogue.cells, self._departed),
         )
-        self._departed = set()
+        moved, self._departed = self._moved_knobs(reading), set()
         by_hand = {knob: settlement.setting[knob] for knob in settlement.by_hand}
         if by_hand and self.timeline.epoch:
             words = f"Somebody moved {moves_words(head.setting, by_hand)} by hand"
@@ -496,8 +499,16 @@ class Sequencer:
         settlement.warnings.extend(self.readback_lag.warnings)
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
-        self.begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand))
+        self.begin("steady", cause, head.setting, *settlement.warnings, by_hand=tuple(by_hand), moved=moved)
         self._rests = SettleDetector(self._config, head.stamp)
+
+    def _moved_knobs(self, reading: KnobReading) -> set[str]:
+        """Since the last steady epoch. If only the stamp shows a motion, any knob may have gone away and come back."""
+        head = self.head
+        if not head.readback:
+            return set()
+        seen = self._departed.union(differing(self._config, head.readback, reading.values))
+        return seen if seen or reading.stamp == head.stamp else set(head.commanded or self._config.knobs)
 
     def _confirm(self, span: Span) -> None:
         self._confirmed_at = span.sent
@@ -524,6 +535,7 @@ class Sequencer:
         setting: Setting,
         *warnings: str,
         by_hand: tuple[str, ...] = (),
+        moved: Iterable[str] = (),
         indexing: Indexing | None = None,
     ) -> None:
         """Begin an epoch at the watermark, under the reduction, the indexer and the tags in force."""
@@ -534,7 +546,7 @@ class Sequencer:
             0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=setup, indexing=indexing
         )
         epoch = replace(epoch, tagging=head.tagging, by_hand=by_hand)
-        self.timeline.begin(epoch)
+        self.timeline.begin(epoch, waits.in_force(moved, self._config.knobs, self.commissioned))
         self.catalogue.note(epoch)
         if head.move and GEOMETRY_KNOBS.intersection(head.move.targets):
             self.timeline.doubt_distance()

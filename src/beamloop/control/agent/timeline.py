@@ -5,7 +5,7 @@ Epochs tile each run's frames. The watermark only rises, never passes the counte
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -13,9 +13,10 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.counter.dating import Dating, Ended
 from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
+from beamloop.control.agent.waits import handed_on
 from beamloop.control.instrument import Setting
 from beamloop.control.readable import GEOMETRY_KNOBS
-from beamloop.model.epochs import LEAST_SCREENING, SCREENING, Epoch, Watermark
+from beamloop.model.epochs import LEAST_SCREENING, SCREENING, Epoch, Wait, Watermark
 from beamloop.model.header import DetectorHeader
 
 MAX_WARNINGS = 8
@@ -88,8 +89,11 @@ class Timeline:
         if frame is not None:
             self.frame = max(self.frame, frame)
 
-    def begin(self, like: Epoch) -> None:
-        """End the open epoch at the watermark, and begin one there. `like`'s place and screening rules are ignored."""
+    def begin(self, like: Epoch, waits: Mapping[str, Wait] | None = None) -> None:
+        """End the open epoch at the watermark, and begin one there, with the `waits` of a move that has just ended.
+
+        `like`'s place, waits and screening rules are ignored.
+        """
         is_dated = self.open or self._count_at_end == (self.run, self.counts.captured)
         times = self.dating.taking_over(self.epoch if is_dated else None, self.frame, self.counts.captured)
         if self.epoch is None and self.frame < self.counts.captured:
@@ -97,6 +101,7 @@ class Timeline:
         self.end()
         self.dating.begin_epoch()
         number = self.epoch.number + 1 if self.epoch else 0
+        earlier = handed_on(self.epoch, self.dating.rate.declared_hz) if self.epoch else {}
         new_run = self.epoch is not None and self.epoch.run != self.run
         placed = msgspec.structs.replace(
             like,
@@ -109,6 +114,7 @@ class Timeline:
             leap=False,
             screening=max(self.epoch.screening_rules, LEAST_SCREENING) if self.epoch else SCREENING,
             rate_hz=self.dating.rate.measured_hz,
+            waits={**earlier, **(waits or {})} or msgspec.UNSET,
         )
         self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)
 

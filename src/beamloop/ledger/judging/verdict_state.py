@@ -408,6 +408,7 @@ class VerdictState:
             Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
             bool(totals["usable"]),
             epoch.setting,
+            epoch.waits or {},
         )
 
 

@@ -3,6 +3,7 @@
 On the log scale an *upset* is a height times a shape that ends or dies away. An `UpsetBound` says how long it can last.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +45,13 @@ class UpsetBound(NamedTuple):
     def wait_s(self) -> float:
         """How long a stay must last to say anything of its level."""
         return self.seconds if self.is_known else self.reach_s + SHOWING_S
+
+    def after(self, ago_s: float) -> "UpsetBound | None":
+        """What is left of it so long after its move, if anything."""
+        if not ago_s:
+            return self
+        left_s = self.seconds - (ago_s if self.is_known else ago_s / LONGER_UPSET)
+        return self._replace(seconds=math.ceil(100 * left_s) / 100) if left_s > 0 else None
 
 
 NO_UPSET = UpsetBound()

@@ -18,9 +18,11 @@ from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from scipy.special import bdtrc
 
 from beamloop.config.instrument import KnobConfig
+from beamloop.model.epochs import Wait
 from beamloop.verdicts.jet.upset import NO_UPSET, UpsetBound
 from beamloop.verdicts.risk import MOST_WAIT_RISK
 
@@ -45,6 +47,8 @@ RARE_IF_ONE_WAY = 0.4
 NO_KNOB = ""  # Stands for the cause of a move that has left every knob where it was.
 
 Setting = Mapping[str, float | str]
+Waits = Mapping[str, Wait]
+_NONE: Waits = {}
 
 
 class Move(NamedTuple):
@@ -82,7 +86,7 @@ class KnobMemory:
 
     def __init__(self, knobs: Mapping[str, KnobConfig] | None = None) -> None:
         self._knobs = knobs or {}
-        self.measured: dict[str, Measured] = {}  # By knob. A declaration goes before it.
+        self.measured: dict[str, Measured] = {}  # By knob, the newest. A declaration goes before it.
         self._moves: Moves = {}
         self._epochs: dict[str, list[int]] = {}  # Of each knob's moves, in rising order.
         # By knob: the last epoch that lacks some of its moves, and the longest upset that they showed.
@@ -99,16 +103,28 @@ class KnobMemory:
 
         return tuple(filter(differs, sorted({*before, *after}))) or (NO_KNOB,)
 
-    def bound(self, knobs: Sequence[str], epoch: int) -> UpsetBound:
-        """The longest upset that a move of these knobs may have made, by the moves that came before this epoch."""
-        if NO_KNOB in knobs:  # Any of them may have gone away and come back.
-            knobs = [NO_KNOB, *(self._knobs or self._moves)]
-        bounds = [self._bound(knob, epoch) for knob in knobs]
+    def bound(self, knobs: Sequence[str], epoch: int, waits: Waits = _NONE) -> UpsetBound:
+        """For how long the jet may be upset from the start of this epoch on: until the last of `bounds` has ended."""
+        bounds = self.bounds(knobs, epoch, waits).values()
         longest = max(bounds, key=lambda bound: bound.wait_s, default=NO_UPSET)
         risk = sum(bound.risk for bound in bounds)
         if risk > MOST_WAIT_RISK or not all(bound.is_known for bound in bounds):
-            return UpsetBound(max(PRESUMED_UPSET_S, *(bound.seconds for bound in bounds)), is_known=False)
+            least_s = PRESUMED_UPSET_S if risk > MOST_WAIT_RISK else 0.0
+            return UpsetBound(max(least_s, *(bound.seconds for bound in bounds)), is_known=False)
         return longest._replace(risk=risk)
+
+    def bounds(self, knobs: Sequence[str], epoch: int, waits: Waits = _NONE) -> dict[str, UpsetBound]:
+        """By knob, what is left of each of an epoch's `waits`. What the knob's earlier moves have shown may add to it.
+
+        The `knobs` on whose move it is judged get the whole of theirs, or the one in force if the epoch has none.
+        """
+        if NO_KNOB in knobs:  # Any of them may have gone away and come back.
+            knobs = [NO_KNOB, *(self._knobs or self._moves)]
+            waits = {knob: wait for knob, wait in waits.items() if not wait.ago_s}
+        whole = {knob: replace(waits.get(knob) or self._in_force(knob, epoch), ago_s=0.0) for knob in knobs}
+        waits = {**waits, **whole}
+        left = {knob: self._bound(knob, epoch, wait).after(wait.ago_s) for knob, wait in waits.items()}
+        return {knob: bound for knob, bound in left.items() if bound is not None}
 
     def upset_s(self, knobs: Sequence[str], epoch: int) -> float:
         return self.bound(knobs, epoch).seconds
@@ -120,19 +136,24 @@ class KnobMemory:
         shown_s = self._shown_s(knob, sys.maxsize)
         return shown_s if shown_s > measured.upset_s + TIMING_S else None
 
-    def _bound(self, knob: str, epoch: int) -> UpsetBound:
-        declared_s, shown_s, known = self._declared_s(knob), self._shown_s(knob, epoch), None
-        if declared_s is not None:
-            known = UpsetBound(declared_s)
-        elif measured := self.measured.get(knob):
-            known = UpsetBound(measured.upset_s, risk=1 / (measured.moves + 1))
-        if known is not None and shown_s <= known.seconds + TIMING_S:
-            return known
-        return UpsetBound(max(shown_s, known.seconds if known else 0.0, PRESUMED_UPSET_S), is_known=False)
+    def _in_force(self, knob: str, epoch: int) -> Wait:
+        declared_s, measured = self._declared_s(knob), self._measured_before(knob, epoch)
+        return Wait(measured.upset_s, measured.moves) if measured and declared_s is None else Wait(declared_s)
+
+    def _measured_before(self, knob: str, epoch: int) -> Measured | None:
+        """A measurement says nothing of earlier moves, which may have had another nozzle."""
+        measured = self.measured.get(knob)
+        return measured if measured and measured.after_epoch < epoch else None
+
+    def _bound(self, knob: str, epoch: int, wait: Wait) -> UpsetBound:
+        shown_s = self._shown_s(knob, epoch)
+        if wait.upset_s is not None and shown_s <= wait.upset_s + TIMING_S:
+            return UpsetBound(wait.upset_s, risk=1 / (wait.moves + 1) if wait.moves else 0.0)
+        return UpsetBound(max(shown_s, wait.upset_s or 0.0, PRESUMED_UPSET_S), is_known=False)
 
     def _shown_s(self, knob: str, epoch: int) -> float:
         """The longest upset that the knob's newest moves before this epoch have made."""
-        epochs, measured = self._epochs.get(knob, []), self.measured.get(knob)
+        epochs, measured = self._epochs.get(knob, []), self._measured_before(knob, epoch)
         first = bisect_right(epochs, measured.after_epoch) if measured else 0
         end = bisect_left(epochs, epoch)
         newest = epochs[max(end - REMEMBERED_MOVES, first) : end]

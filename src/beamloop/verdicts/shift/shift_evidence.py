@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.epochs import Wait
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL
 from beamloop.model.records import Table
@@ -77,6 +78,7 @@ class Span(msgspec.Struct, frozen=True):
     indexed: Indexed = Indexed()
     has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
     setting: dict[str, float | str] = {}
+    waits: dict[str, Wait] = {}
 
 
 class Part(NamedTuple):
@@ -232,12 +234,29 @@ class ShiftEvidence:
         return lessons
 
     def upset_bound(self, number: int) -> UpsetBound:
-        """For how long the move that led to this epoch may have upset the jet."""
-        return self.memory.bound(self._moved(number), number)
+        """For how long the moves before this epoch may upset the jet, from its start on."""
+        knobs, waits = self._moved(number), self._waits(number)
+        if not waits and number > 1 and self.is_steady(number) and self.steady_before(number) is None:
+            knobs = (
+                NO_KNOB,
+            )  # The epochs before it are still to be read, and an earlier release stored no waits.
+        return self.memory.bound(knobs, number, waits)
+
+    def _waits(self, number: int) -> dict[str, Wait]:
+        return self.spans[number].waits if self.is_steady(number) else {}
+
+    def _ends_in_another_wait(self, earlier: int, later: int) -> bool:
+        """Whether the earlier stay ended within the wait of a knob that is no part of the move to the later one."""
+        if (stay := self.evidence(earlier)).has_settled:
+            return False
+        knobs = [knob for knob in self._moved(earlier) if knob != NO_KNOB]
+        moved = self.memory.moved(self.spans[earlier].setting, self.spans[later].setting)
+        bounds = self.memory.bounds(knobs, earlier, self._waits(earlier))
+        return any(it.reach_s > stay.seconds for knob, it in bounds.items() if knob not in moved)
 
     def upset_is_declared(self, number: int) -> bool:
         """Whether each knob whose move led to this epoch has an `upset_s`."""
-        return all(map(self.memory.is_declared, self._moved(number)))
+        return all(map(self.memory.is_declared, self._just_moved(number)))
 
     def learn_from(self, number: int, evidence: Evidence) -> None:
         """Tell the memory what became of this epoch's jumps. A short stay teaches nothing unless one went back.
@@ -247,7 +266,7 @@ class ShiftEvidence:
         last = max(evidence.jumps, key=lambda jump: (jump.held_s, jump.sudden), default=Jump(""))
         if not last.held_s and evidence.seconds < PRESUMED_UPSET.wait_s:
             return
-        knobs: Iterable[str] = self._moved(number)
+        knobs: Iterable[str] = self._just_moved(number)
         if last.held_s <= evidence.wait_s:
             knobs = [it for it in knobs if self.memory.bound([it], number).wait_s >= evidence.wait_s]
         watched_s = min(evidence.seconds // 1, LATE_S)
@@ -256,6 +275,11 @@ class ShiftEvidence:
         move = Move(watched_s, bool(evidence.jumps), last.held_s, is_sure_step, last.rose, last.chance)
         for knob in knobs:
             self.memory.learn({knob: {number: move}})
+
+    def _just_moved(self, number: int) -> tuple[str, ...]:
+        """`_moved`, and the knobs that have only now come back to where the reference had them."""
+        back = (knob for knob, wait in self._waits(number).items() if not wait.ago_s)
+        return tuple(dict.fromkeys([*self._moved(number), *back]))
 
     def _moved(self, number: int) -> tuple[str, ...]:
         """The knobs whose move led to this epoch. None for a transition, or for the first epoch with frames."""
@@ -449,7 +473,8 @@ class ShiftEvidence:
         gap_s, between = self.gap_s(earlier, later), self.between(earlier, later)
         is_one_move = self.steady_before(later) == earlier and not self.is_same_setting(earlier, later)
         move_s = self.seconds_between(earlier, later) if is_one_move else None
-        return Pair(self.evidence(earlier), self.evidence(later), gap_s, between, move_s)
+        in_doubt = self._ends_in_another_wait(earlier, later)
+        return Pair(self.evidence(earlier), self.evidence(later), gap_s, between, move_s, in_doubt)
 
 
 @lru_cache(maxsize=64)
