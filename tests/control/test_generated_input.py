@@ -9,7 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from beamloop.control.readable import storable_cell
+from beamloop.control.agent.rules import cell_of
+from beamloop.control.readable import readable_cell, storable_cell
 from beamloop.errors import InputError
 from beamloop.model.commands import Command
 from beamloop.science.cell import Cell, parse_cell
@@ -57,6 +58,14 @@ def test_a_geometry_is_refused_or_can_be_read_as_it_is_stored(text):
     except InputError:
         return
     assert parse_geometry(geometry.text()).shape == geometry.shape
+
+
+@pytest.mark.parametrize(("group", "cause"), [("P4(3)2(1)2", "not a space group"), ("C2", "does not fit")])
+def test_a_wrong_space_group_is_refused_when_it_is_steered_and_still_read_where_it_was_stored(group, cause):
+    text = parse_cell(CRYST1).text().replace("P 41 21 2", group)
+    with pytest.raises(InputError, match=cause):
+        cell_of(Command("id", 0, {"sample": "a"}, cell=text), {"sample": "a"})
+    assert readable_cell(text) == text
 
 
 def test_a_space_group_outside_ascii_is_refused():

@@ -11,7 +11,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, KnobConfig
 from beamloop.control import reduction
 from beamloop.control.instrument import Setting
-from beamloop.control.readable import MAX_CELL_BYTES, distance_in, storable_cell
+from beamloop.control.readable import MAX_CELL_BYTES, distance_in, given_cell
 from beamloop.control.reasons import Failure, Rejected
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision
@@ -204,7 +204,7 @@ def cell_of(command: Command, targets: Setting) -> str | None:
         return None
     if "sample" not in targets:
         raise InputError("A cell goes with a new sample. Set the knob `sample` in the same command.")
-    return NO_CELL if command.cell == NO_CELL else storable_cell(command.cell)
+    return NO_CELL if command.cell == NO_CELL else given_cell(command.cell)
 
 
 def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
