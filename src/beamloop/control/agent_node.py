@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import math
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, aclosing, closing, suppress
 from typing import NoReturn
 
 import msgspec
 
 from beamloop.config.cluster import Cluster, Node, machine_of
+from beamloop.control import commissioned
 from beamloop.control.agent.agent_leader import AgentLeader, resume
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
@@ -20,6 +21,7 @@ from beamloop.control.agent.paths import Paths
 from beamloop.control.agent.readings import require_energy_in_ev, require_iocs, require_numeric_distance
 from beamloop.control.agent.rules import lag_request
 from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.agent.state import HEAD_KEY
 from beamloop.control.epoch_map import RATE_KEY, require_rate
 from beamloop.control.handover import Fitness, Handover
 from beamloop.control.lease import Lease, lead
@@ -90,6 +92,7 @@ class Agent:
         self._store_seen_at, self._store_missed_at = host.now(), -math.inf
         self._seal_trouble: str | None = None
         self._set_apart = 0
+        self._commissioned: commissioned.ByKnob = {}  # Until the store has answered, moves get the cautious wait.
         steering = stack.enter_context(closing(Steering(host, cluster)))
         self._halting = Halting(host, self._devices, steering, lambda: self._tenure)
 
@@ -111,7 +114,8 @@ class Agent:
         ):
             tasks.create_task(self._keep_restoring())
             tasks.create_task(self._steward.run())
-            tasks.create_task(self._halting.run(self._store))
+            tasks.create_task(self._halting.run())
+            tasks.create_task(self._follow_store())
             tasks.create_task(self._check_rate())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             if self._rivals:
@@ -124,6 +128,15 @@ class Agent:
                 self._cluster.nodes("agent"),
                 is_failing=self._handover.is_cut_off,
             )
+
+    async def _follow_store(self) -> None:
+        async with aclosing(self._store.watch(HEAD_KEY, commissioned.KEY)) as updates:
+            async for entries, whole in updates:
+                if head := entries.get(HEAD_KEY):
+                    self._halting.note_head(head)
+                if whole or commissioned.KEY in entries:
+                    self._commissioned.clear()  # The sequencer holds the same dictionary.
+                    self._commissioned.update(commissioned.decoded(entries.get(commissioned.KEY)))
 
     async def _serve(self, lease: Lease) -> None:
         await self._handover.work_while_fittest(lease, self._work(lease), self._devices.has_move_in_flight)
@@ -140,6 +153,7 @@ class Agent:
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
         self._committer = committer = Committer(host, lease, self._control_log, sequencer, stored)
+        sequencer.commissioned = self._commissioned
         self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer, halts)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         packer = Packer(self._store, lease, sequencer.catalogue.map, sequencer.head)

@@ -9,7 +9,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Sequence
-from contextlib import aclosing, closing, suppress
+from contextlib import closing, suppress
 from functools import partial
 from typing import NamedTuple, NoReturn
 
@@ -18,7 +18,7 @@ import msgspec
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.config.members import NEWEST_FORMAT, MemberList
-from beamloop.control import commissioned, epoch_map, reduction
+from beamloop.control import epoch_map, reduction
 from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
@@ -199,7 +199,6 @@ class AgentLeader:
         tasks.create_task(saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images))
         tasks.create_task(self._keep_deciding(mover))
         tasks.create_task(self._keep_releasing_old_epochs())
-        tasks.create_task(self._keep_following_commissioning())
         tasks.create_task(self.committer.keep_noting())
         tasks.create_task(self.committer.keep_choosing_dispensable())
         tasks.create_task(mover.keep_ordering())
@@ -252,12 +251,6 @@ class AgentLeader:
             if self._host.now() > self._decoded_at + DECODED_FOR_S:
                 self.sequencer.catalogue.epochs.release()
                 self._decoded_at = math.inf
-
-    async def _keep_following_commissioning(self) -> None:
-        """Until the store has answered, a move gets the cautious wait."""
-        async with aclosing(self._store.watch(commissioned.KEY)) as updates:
-            async for update in updates:
-                self.sequencer.commissioned = commissioned.decoded(update.entries.get(commissioned.KEY))
 
     async def _await_knobs(self, command: Command) -> None:
         """A move waits for a reading outside the queue, so that no stop waits behind it."""

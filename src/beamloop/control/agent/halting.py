@@ -11,17 +11,16 @@ under way, for a stop of that move alone.
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import aclosing, suppress
+from contextlib import suppress
 from typing import NoReturn
 
 import msgspec
 
 from beamloop.control.agent.agent_leader import MAX_WAITING_COMMANDS, AgentLeader
 from beamloop.control.agent.devices import Devices
-from beamloop.control.agent.state import HEAD_KEY, Order, decode_head
+from beamloop.control.agent.state import Order, decode_head
 from beamloop.control.agent.trial_lock import tune_cancelled_by
 from beamloop.control.steering import AgentTime, AskAgentTime, HaltMotors, Steering, SubmitCommand
-from beamloop.control.store import Store
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.trials import trial_behind
 from beamloop.net.calls import Done, Router
@@ -59,11 +58,10 @@ class Halting:
         router.call(AskAgentTime, self._tell_time)
         router.call(HaltMotors, self._halt)
 
-    async def run(self, store: Store) -> None:
+    async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_recording())
             tasks.create_task(self._keep_on_disk())
-            tasks.create_task(self._follow_moves(store))
 
     async def _keep_recording(self) -> NoReturn:
         while True:
@@ -86,12 +84,10 @@ class Halting:
                 except OSError as error:
                     log.warning("A restart would forget the stops that are not recorded yet: %s", error)
 
-    async def _follow_moves(self, store: Store) -> None:
-        async with aclosing(store.watch(HEAD_KEY)) as updates:
-            async for update in updates:
-                if entry := update.entries.get(HEAD_KEY):
-                    self._move = decode_head(entry).motion
-                    self._has_changed.set()
+    def note_head(self, entry: bytes) -> None:
+        """As the store has it now."""
+        self._move = decode_head(entry).motion
+        self._has_changed.set()
 
     async def _tell_time(self, _: AskAgentTime, __: memoryview) -> AgentTime:
         if (tenure := self._tenure()) is None:
