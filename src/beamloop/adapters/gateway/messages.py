@@ -35,6 +35,7 @@ class Start(NamedTuple):
     saturation_value: float = math.inf  # The highest count that is no overload.
     header: DetectorHeader | None = None
     is_unique: bool = False  # No other arming has its key. So several gateways may each tell of it.
+    first_frame: int = 0  # Lower numbers are no frames of this series.
 
 
 class End(NamedTuple):
@@ -60,6 +61,7 @@ class Image(NamedTuple):
     give_back: Callable[[], object] | None = None
     # The shot's own, by the cluster file's names. Each fits its type: an int of 64 bits, or a float.
     values: Mapping[str, float] = {}
+    first_frame: int = 0  # As in its `Start`, which another receiver may tell of later.
 
 
 Parsed = Start | Image | End | InputError

@@ -34,6 +34,7 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     queued_s: float = math.inf  # The longest that the latest image can have lain in queues.
     warnings: tuple[str, ...] = ()  # About these images.
     published_after: float = -math.inf  # By its own gateway's clock, which works out `queued_s` from it.
+    first_frame: int = 0  # Of its series.
 
 
 class ReportSightings(Message, frozen=True):

@@ -256,6 +256,7 @@ class Receiver:
                 saturation=saturation,
                 announced=first.number_of_images,
                 header=first.header,
+                first_frame=first.first_frame,
             )
         if isinstance(first, End):
             return Sighting(first.key, end=True)
@@ -267,6 +268,7 @@ class Receiver:
             numbers=(min(numbers), max(numbers)),
             times_s=(min(times_s), max(times_s)),
             series_date_s=first.series_date_s,
+            first_frame=first.first_frame,
             published_after=images[-1].published_after,
             warnings=tuple({warning: None for it in images for warning in it.warnings}),
         )

@@ -336,7 +336,7 @@ class SeriesRegister:
         entry, before = self._by_key.get(sighting.key), None if sighting.retold else progress.reached
         if entry is None or (sighting.start and entry.arming.start not in (0, sighting.start)):
             name = f"{sighting.key}/{sighting.start:x}" if entry else sighting.key
-            entry = self._remember(Arming(sighting.key, name, listed_as=""), now)
+            entry = self._remember(Arming(sighting.key, name, sighting.first_frame, listed_as=""), now)
             self._enter(entry, before, now)
         elif entry.overdue and self._is_current(before):
             self._take_as_new(entry)
