@@ -1,12 +1,15 @@
 """What commissioning has measured reaches the verdicts, outlasts the store and the experiment, and can be revoked."""
 
 import asyncio
+import shutil
 
+import pytest
 from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control import commissioned
 from beamloop.control.commissioned import Commissioning
+from beamloop.control.site_knobs import keep_for_site, of_site
 from beamloop.control.store import open_store
 from beamloop.ledger.commissioned_knobs import FILE_NAME, CommissionedKnobs, measured_in
 from beamloop.ledger.judging.kept_moves import stored_memory
@@ -76,3 +79,36 @@ def test_a_trial_knows_of_a_long_upset_that_was_measured():
 def test_a_lag_that_is_shortened_afterwards_lengthens_the_wait():
     record = replace(MEASURED, upset_s=0.5, declared_lag_s=2.0)
     assert measured_in({"jet_um": record}, {"jet_um": KnobConfig(lag_s=0.5)})["jet_um"].upset_s == 2.0
+
+
+@pytest.mark.parametrize("deleted", [(), ("default",), ("second",), ("default", "second")])
+@pytest.mark.parametrize(
+    "newest",
+    [
+        replace(MEASURED, revoked_by_s=2.0),
+        Commissioning("jet_um", None, unix_s=5.0),
+        replace(MEASURED, unix_s=5.0),
+    ],
+    ids=["revoked", "forgotten", "measured"],
+)
+def test_the_newest_record_of_a_knob_outlasts_resuming_and_deleting(tmp_path, newest, deleted):
+    bench = Bench(recorded=True)
+    cluster = replace(
+        bench.cluster, folder=str(tmp_path), experiment="third", earlier_experiments=("default",)
+    )
+    for name, record in ("default", MEASURED), ("second", newest):
+        (folder := replace(cluster, experiment=name).experiment_folder / "ledger0").mkdir(parents=True)
+        (folder / FILE_NAME).write_bytes(commissioned.encoded({"jet_um": record}))
+    for name in deleted:
+        keep_for_site(cluster, of_site(cluster))
+        shutil.rmtree(replace(cluster, experiment=name).experiment_folder / "ledger0")
+
+    async def story():
+        bench.world.host("ledger").disk.replace(FILE_NAME, commissioned.encoded({"jet_um": MEASURED}))
+        await start_ledger(
+            bench, replace(bench.cluster, folder=cluster.folder, earlier_experiments=("default",))
+        )
+        in_store = commissioned.decoded(await bench.store.get(commissioned.KEY))
+        assert in_store == {"jet_um": replace(newest, last_epoch=-1)}
+
+    bench.run(story)

@@ -54,7 +54,7 @@ def encoded(by_knob: ByKnob) -> bytes:
 
 def merged(*lists: Mapping[str, Commissioning]) -> ByKnob:
     records = [record for by_knob in lists for record in by_knob.values()]
-    records.sort(key=lambda record: (record.unix_s, record.revoked_by_s or 0.0))
+    records.sort(key=lambda record: (record.unix_s, record.revoked_by_s or 0.0, record.last_epoch))
     return {record.knob: record for record in records}
 
 

@@ -1,7 +1,7 @@
 """Gives the verdicts what commissioning has measured, revokes what a longer upset disproves, and keeps both.
 
-Every ledger merges the control store's list with its own file. The ledger of a new experiment starts from the files of
-the last one. If all copies are lost, the knobs only have their cautious wait again.
+Every ledger merges the control store's list with its own file, and at its start with the records of the site's other
+experiments. If all copies are lost, the knobs only have their cautious wait again.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import KnobConfig
 from beamloop.control import commissioned
 from beamloop.control.commissioned import ByKnob
+from beamloop.control.site_knobs import FILE_NAME, of_site
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
 from beamloop.net.host import Host
@@ -24,7 +25,6 @@ from beamloop.verdicts.shift.knob_memory import KnobMemory, Measured
 
 log = logging.getLogger(__name__)
 
-FILE_NAME = "commissioned.json"
 MERGE_EVERY_S = 1.0
 
 
@@ -52,6 +52,8 @@ class CommissionedKnobs:
         ]
 
     async def restore(self) -> None:
+        if self._cluster.earlier_experiments:
+            self._take(await self._host.offload(of_site, self._cluster))
         try:
             self._take(await self._host.offload(self._read))
         except (OSError, msgspec.DecodeError) as error:
@@ -86,12 +88,5 @@ class CommissionedKnobs:
                 self._take({name: replace(self._by_knob[name], revoked_by_s=longer_s)})
 
     def _read(self) -> ByKnob:
-        if FILE_NAME in self._host.disk.sizes():
-            return commissioned.decoded(self._host.disk.read(FILE_NAME))
-        for name in reversed(self._cluster.earlier_experiments):
-            if files := list(
-                replace(self._cluster, experiment=name).experiment_folder.glob(f"*/{FILE_NAME}")
-            ):
-                earlier = commissioned.merged(*(commissioned.decoded(file.read_bytes()) for file in files))
-                return {knob: replace(record, last_epoch=-1) for knob, record in earlier.items()}
-        return {}
+        has_file = FILE_NAME in self._host.disk.sizes()
+        return commissioned.decoded(self._host.disk.read(FILE_NAME) if has_file else None)
