@@ -1,8 +1,6 @@
 """Commissioning, against a jet whose upsets and lag are known, and the keeping of its outcome."""
 
-from random import Random
 from types import SimpleNamespace
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -11,6 +9,8 @@ from msgspec.structs import replace
 import beamloop
 from beamloop.api.commissioning.plan import plan_for
 from beamloop.api.commissioning.procedure import Procedure
+from beamloop.api.commissioning.step_lag import Stay
+from beamloop.api.commissioning.weak_upsets import mean_upset_s
 from beamloop.api.documents import Instrument
 from beamloop.control.commissioned import Commissioning
 from beamloop.errors import InputError, Refused
@@ -29,7 +29,7 @@ class Jet:
     """In place of a client. Away from 0, the hit rate is `factor` times higher. Each stay is there at once."""
 
     def __init__(self, upset_s=lambda move: 0.0, late_s=0.0, factor=2.0, hit_rate=0.2, depth=0.4):
-        self._depth = depth
+        self._depth, self._is_stopped = depth, False
         self.positions, self.warnings, self.fails_at = [0.0], (), {}
         self._upset_s, self._late_s, self._factor, self._hit_rate = upset_s, late_s, factor, hit_rate
         self._random, self._hits = np.random.default_rng(5), {}
@@ -38,7 +38,10 @@ class Jet:
         return 7
 
     def current(self):
-        return SimpleNamespace(epoch=len(self.positions) - 1, warnings=self.warnings)
+        setting = {"jet_um": self.positions[-1]}
+        return SimpleNamespace(
+            epoch=len(self.positions) - 1, kind="steady", setting=setting, warnings=self.warnings
+        )
 
     def epoch(self, _):
         return self.current()
@@ -48,10 +51,13 @@ class Jet:
 
     def prepare_move(self, targets, epoch, decisions):
         assert decisions == 7
+        if self._is_stopped:  # The agent rejects a move that is dated before a Stop.
+            raise Refused("A stop has overtaken it.")
         return lambda: self.positions.append(targets["jet_um"])
 
     def wait_for_move(self, _):
         if error := self.fails_at.pop(len(self.positions), None):
+            self._is_stopped = isinstance(error, Refused)
             raise error
 
     def retry(self):
@@ -89,10 +95,50 @@ class JetWithUpsetIndexing(Jet):
         return Slices(SLICE_S, next(columns), next(columns), 0, False, *columns)
 
 
-def commission(jet):
-    """The procedure draws the side of each move. Like the jet's noise, that draw has a fixed seed here."""
-    with mock.patch("beamloop.api.commissioning.procedure.random", Random(0)):
-        return Procedure(jet, plan_for("jet_um", INSTRUMENT, CURRENT, (), 39, 4.0), lambda _: None).run()
+class JetThatRisesUpset(Jet):
+    """Only a motion upwards upsets it."""
+
+    def _stay(self, number):
+        rose = self.positions[number] > self.positions[max(number - 1, 0)]
+        upset = np.where(np.arange(170) * SLICE_S < rose * self._upset_s(0) - 0.01, self._depth, 1.0)
+        return self._random.binomial(FRAMES_A_SLICE, self._hit_rate * upset)
+
+
+def commission(jet, to=()):
+    return Procedure(jet, plan_for("jet_um", INSTRUMENT, CURRENT, to, 39, 4.0), lambda _: None).run()
+
+
+@pytest.mark.parametrize("to", [(), (12,), (-12,), (12, 20), (12, -1)])
+def test_both_directions_are_watched(to):
+    outcome = commission(jet := JetThatRisesUpset(lambda _: 2.0), to)
+    assert outcome.holds and 2.0 <= outcome.upset_s <= 2.6 and jet.positions[-1] == 0
+
+
+def test_an_upset_that_follows_every_move_and_outlasts_two_stays_is_not_taken_for_the_level():
+    outcome = commission(JetThatRisesUpset(lambda _: 8.5))
+    assert not outcome.holds or outcome.upset_s >= 8.5
+
+
+def test_the_mean_of_a_few_stays_shows_no_upset_that_is_not_there():
+    random = np.random.default_rng(0)
+    stays = [
+        [Stay(hits, np.full(80, 1000)) for hits in it] for it in random.binomial(1000, 0.2, (500, 10, 80))
+    ]
+    assert sum(mean_upset_s(some, SLICE_S) > 0 for some in stays) <= 1
+
+
+@pytest.mark.parametrize(("left_at", "ends_at"), [(12.0, 0.0), (30.0, 30.0)])
+def test_after_a_new_series_the_knob_goes_back_unless_somebody_else_has_moved_it(left_at, ends_at):
+    class Interrupted(Jet):
+        def get(self, path, kind):
+            if len(self.positions) > 5 and self.positions[-1] == 12:
+                self.positions[-1] = left_at
+                return Slices(SLICE_S, [], [], 0, True)
+            return super().get(path, kind)
+
+    with pytest.raises(Refused, match="ended early") as refusal:
+        commission(jet := Interrupted(), (12,))
+    assert jet.positions[-1] == ends_at and ("not been taken back" in str(refusal.value)) == bool(ends_at)
 
 
 def test_it_finds_the_longest_upset_and_the_lag_and_comes_back_from_both_sides():

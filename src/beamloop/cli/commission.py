@@ -1,5 +1,6 @@
 """`beamloop commission`: measure how long a knob upsets the jet, so that its verdicts wait no longer than that."""
 
+import signal
 import sys
 from typing import Annotated
 
@@ -59,11 +60,18 @@ def commission(
         console.print(plain(f"{plan} Ctrl-C takes it back."))
         if sys.stdin.isatty() and not yes:
             typer.confirm("Begin?", abort=True, err=True)
+        endings = signal.SIGTERM, signal.SIGHUP  # They take the knob back, like Ctrl-C.
+        usual = {it: signal.getsignal(it) for it in endings if signal.getsignal(it) != signal.SIG_IGN}
         try:
+            for number in usual:
+                signal.signal(number, signal.default_int_handler)
             with console.status("") as status:
                 outcome = client.commission(plan, progress=lambda words: status.update(plain(words)))
         except KeyboardInterrupt:
             console.print(plain(f"Nothing was measured. `beamloop status` shows where {knob} is."))
             raise typer.Exit(INTERRUPTED) from None
+        finally:
+            for number, handler in usual.items():
+                signal.signal(number, handler)
     print_json(outcome) if as_json else print(*map(printable, outcome.report), sep="\n")
     raise typer.Exit(0 if outcome.holds else NO_BOUND)

@@ -467,8 +467,8 @@ class Client(ShotCalls):
     ) -> Commissioning:
         """Measure a knob's upsets and lags, by the default plan or by this one. The site keeps the outcome.
 
-        Raises `Refused` if Stop, somebody else's move or a new series cuts it short. After any other exception, such
-        as that of Ctrl-C, the knob goes back first.
+        Raises `Refused` if Stop, somebody else's move or a new series cuts it short. However it ends, the knob goes
+        back first, except after a Stop, or from where somebody else or a fault has left it.
         """
         from beamloop.api.commissioning.procedure import Procedure  # Its statistics take a second to import.
 

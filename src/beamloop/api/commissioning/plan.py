@@ -1,6 +1,7 @@
 """What commissioning a knob will do, and how long that takes. Pure."""
 
 import math
+import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,9 +15,17 @@ DEFAULT_STAY_S = 8.0
 SHORTEST_STAY_S, LONGEST_STAY_S = 2.0, 120.0
 DEFAULT_SHARE = 0.05  # Of the knob's range: how far it goes to either side.
 STEPS = 4  # There, back, there and back. Each is followed by twice the usual stay.
+LONGER_STAYS = (1, 2, 4)  # A stay is drawn out so while the hit rate has not come back.
 ASSUMED_MOVE_S = 1.0
 
 Value = float | str
+
+
+class Way(NamedTuple):
+    """A move there and back. The jet is watched at `rest`, so it shows the upset of the motion from `via` to there."""
+
+    rest: Value
+    via: Value
 
 
 class Plan(NamedTuple):
@@ -26,17 +35,41 @@ class Plan(NamedTuple):
     moves: int
     stay_s: float
     lag_s: float  # As declared.
+    tolerance: float = 0.0
+
+    @property
+    def rests(self) -> list[Value]:
+        """The places besides `home` at which the jet is watched: those to which no way back is a like motion."""
+        home = self.home
+        if isinstance(home, str):
+            return list(self.away)
+        mirrored = [2 * home - float(value) for value in self.away]
+        return [value for value in self.away if not any(self.is_at(it, value) for it in mirrored)]
+
+    def is_at(self, position: Value, value: Value) -> bool:
+        if isinstance(position, str) or isinstance(value, str):
+            return position == value
+        return math.isclose(position, value, abs_tol=self.tolerance)
+
+    def draw_ways(self) -> list[Way]:
+        """One for each move, and as many of each kind. Those that rest at `home` come first, in a random order."""
+        kinds = [*(Way(self.home, it) for it in self.away), *(Way(it, self.home) for it in self.rests)]
+        ways = [kinds[number % len(kinds)] for number in range(self.moves)]
+        random.shuffle(ways)
+        return sorted(ways, key=lambda way: [self.home, *self.rests].index(way.rest))
 
     @property
     def seconds(self) -> float:
         """If each motion takes `ASSUMED_MOVE_S`, and no upset outlasts its stay."""
-        motions = STEPS + 2 * self.moves
-        return motions * (ASSUMED_MOVE_S + self.lag_s) + (2 + 2 * STEPS + self.moves) * self.stay_s
+        motions = STEPS + 2 * (self.moves + len(self.rests))
+        stays = 2 * STEPS + LONGER_STAYS[-1] * (1 + len(self.rests)) + self.moves
+        return motions * (ASSUMED_MOVE_S + self.lag_s) + stays * self.stay_s
 
     def __str__(self) -> str:
         away = " or ".join(map(shown, self.away))
+        times = self.moves + STEPS // 2 + len(self.rests)
         return (
-            f"{self.knob} goes from {shown(self.home)} to {away} and back {self.moves + STEPS // 2} times. That "
+            f"{self.knob} goes from {shown(self.home)} to {away} and back {times} times. That "
             f"takes about {math.ceil(self.seconds / 60)} min, and longer if one motion takes over {ASSUMED_MOVE_S:g} s."
         )
 
@@ -68,7 +101,9 @@ def plan_for(
     tolerance = instrument.tolerances.get(knob, 0.0)
     if any(value == home or (limits and abs(float(value) - float(home)) <= tolerance) for value in away):
         raise InputError(f"{knob} is at {shown(home)} already. Name another value to go to.")
-    return Plan(knob, home, away, moves, stay_s, instrument.lags_s.get(knob, 0.0))
+    return Plan(
+        knob, home, tuple(dict.fromkeys(away)), moves, stay_s, instrument.lags_s.get(knob, 0.0), tolerance
+    )
 
 
 def _names(knob: str, to: Sequence[Value]) -> tuple[Value, ...]:

@@ -2,10 +2,10 @@
 
 A move there and back changes nothing. So whatever the hit rate or the indexing rate does after it, before it is back at
 its level, is an upset. After n such moves, the next one's upset is longer than all of theirs with a chance of at most
-1 / (n + 1). journal/commissioning.md has the reasons.
+1 / (n + 1). Only the motion back is seen so, and therefore both directions are made the way back in turn.
+journal/commissioning.md has the reasons.
 """
 
-import random
 import statistics
 import time
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from beamloop.api.commissioning.plan import STEPS, Plan, Value, shown
+from beamloop.api.commissioning.plan import LONGER_STAYS, STEPS, Plan, Value, Way, shown
 from beamloop.api.commissioning.step_lag import LEAST_FACTOR, Stay, late_s
 from beamloop.api.commissioning.weak_upsets import mean_upset_s
 from beamloop.control.commissioned import Commissioning
@@ -26,9 +26,9 @@ if TYPE_CHECKING:
     from beamloop.api.client.client import Client
 
 POLL_S = 0.2
+STEADY_WITHIN_S = 5.0  # After whatever has cut it short.
 SILENT_S = 30.0  # Without a new slice.
 GROWING_SLICES = 3  # The newest may not be counted in full yet.
-LONGER_STAYS = (1, 2, 4)  # A stay is drawn out so while the hit rate has not come back.
 WEAKEST_SIGHT = 2.0  # Moves that could not have shown an upset by this factor prove nothing.
 FIRST_LOOK_MOVES = 15  # That is judged after so many already, to save beam time.
 LAG_SLACK_S = 0.15
@@ -52,22 +52,45 @@ class Procedure:
         self._epoch = client.current().epoch
         self._slice_s = self._slices(0).slice_s
         self._may_be_away = False
-        self._stays_from: dict[Value, list[Rates]] = {away: [] for away in plan.away}  # After idle moves.
+        self._stays: dict[Way, list[Rates]] = {}  # After idle moves.
+        self._least_seen: dict[Value, list[float]] = {}  # For each of those, by the place of its stay.
         self._indexing_seen: list[float] = []  # For each idle move, the least upset that would have shown.
         self._lag_warnings: dict[str, str] = {}  # The newest of each kind.
 
     def run(self) -> Commissioning:
-        """Raises `Refused` or `Unreachable` if it is cut short. The knob goes back, except after `Refused`."""
+        """Raises `Refused` or `Unreachable` if it is cut short. The knob goes back, however it ends.
+
+        But it never moves after a Stop, nor from where somebody else or a fault has left it.
+        """
+        plan = self._plan
         try:
             steps = self._make_steps()
-            upsets = self._make_idle_moves(steps[-1].after(len(steps[-1].hits.frames) // 4))
+            upsets = self._make_idle_moves()
+            if self._may_be_away:
+                self._move(plan.home)
+                self._find_epoch()
         except BaseException as error:
-            if self._may_be_away and not isinstance(error, Refused):
+            if self._may_be_away:
                 with suppress(BeamloopError):
-                    self._client.wait_for_move(self._client.retry())  # The last move may be under way.
-                    self._move(self._plan.home)
+                    self._go_back(was_refused=isinstance(error, Refused))
+            if self._may_be_away and isinstance(error, Refused | Unreachable):
+                error.args = (f"{error} {plan.knob} has not been taken back to {shown(plan.home)}.",)
             raise
         return self._outcome(late_s([step.hits for step in steps], self._slice_s), upsets)
+
+    def _go_back(self, *, was_refused: bool) -> None:
+        plan = self._plan
+        if not was_refused:
+            self._client.wait_for_move(self._client.retry())  # The last move may be under way.
+            self._move(plan.home)
+            return
+        deadline_s = time.monotonic() + STEADY_WITHIN_S
+        while (now := self._client.current()).kind != "steady" and time.monotonic() < deadline_s:
+            time.sleep(POLL_S)
+        if now.kind == "steady" and (position := now.setting.get(plan.knob)) is not None:
+            self._may_be_away = not plan.is_at(position, plan.home)
+            if any(plan.is_at(position, value) for value in plan.away):
+                self._move(plan.home, now.epoch)
 
     def _make_steps(self) -> list[Rates]:
         plan = self._plan
@@ -80,15 +103,20 @@ class Procedure:
             stays.append(self._watch(2 * plan.stay_s))
         return stays
 
-    def _make_idle_moves(self, before: Rates) -> list[UpsetLength]:
+    def _make_idle_moves(self) -> list[UpsetLength]:
         """It ends early at an upset whose end it has not seen, or if the jet is too unsteady to show one."""
         plan, upsets = self._plan, list[UpsetLength]()
-        for number in range(1, plan.moves + 1):
+        place, before = plan.home, self._watch_level()
+        for number, way in enumerate(plan.draw_ways(), 1):
             longest_s = max((upset.seconds for upset in upsets), default=0.0)
             self._progress(f"Move {number} of {plan.moves}. The longest upset so far took {longest_s:.1f} s.")
+            if way.rest != place:
+                self._move(place := way.rest)
+                self._find_epoch()
+                before = self._watch_level()
             began_s = time.monotonic()
-            self._move(away := random.choice(plan.away))  # So that it comes back from both sides.
-            self._move(plan.home)
+            self._move(way.via)
+            self._move(way.rest)
             gap_s = time.monotonic() - began_s
             self._find_epoch()
             for factor in LONGER_STAYS:
@@ -103,17 +131,28 @@ class Procedure:
                 if has_ended := upset.seconds <= LOOKED_AT_SHARE**2 * factor * plan.stay_s:
                     break
             upsets.append(upset if has_ended else upset._replace(seconds=np.inf))
-            self._stays_from[away].append(after)
+            self._stays.setdefault(way, []).append(after)
+            (seen := self._least_seen.setdefault(place, [])).append(upset.least_seen)
             self._indexing_seen.append(of_indexing.least_seen)
-            if not has_ended or (number == FIRST_LOOK_MOVES and _sight(upsets) > WEAKEST_SIGHT):
+            if not has_ended or (len(seen) == FIRST_LOOK_MOVES and self._sight > WEAKEST_SIGHT):
                 break
             # An upset that was too weak to be found must not pass for the jet's own noise.
             before = after.after(round(max(upset.seconds, plan.stay_s / 4) / self._slice_s))
         return upsets
 
-    def _move(self, value: Value) -> None:
+    @property
+    def _sight(self) -> float:
+        """The smallest factor by which one move's upset would usually have been found, at the place that hides most."""
+        return max(map(statistics.median, self._least_seen.values()))
+
+    def _watch_level(self) -> Rates:
+        """The end of the longest stay. If the level were taken within an upset, every like upset would pass for it."""
+        seconds = LONGER_STAYS[-1] * self._plan.stay_s
+        return self._watch(seconds).after(round((seconds - 1.5 * self._plan.stay_s) / self._slice_s))
+
+    def _move(self, value: Value, epoch: int | None = None) -> None:
         self._may_be_away = True
-        reply = self._client.prepare_move({self._plan.knob: value}, None, self._decisions)()
+        reply = self._client.prepare_move({self._plan.knob: value}, epoch, self._decisions)()
         self._client.wait_for_move(reply)
         self._may_be_away = value != self._plan.home
 
@@ -157,7 +196,7 @@ class Procedure:
         }
 
     def _outcome(self, lateness_s: float | None, upsets: list[UpsetLength]) -> Commissioning:
-        plan, by_side, sight = self._plan, list(self._stays_from.values()), _sight(upsets)
+        plan, by_side, sight = self._plan, list(self._stays.values()), self._sight
         groups = [*by_side, [stay for stays in by_side for stay in stays]]
         mean_s = max(
             mean_upset_s([stay[rate] for stay in stays], self._slice_s)
@@ -168,7 +207,7 @@ class Procedure:
         holds = longest_s < np.inf and sight <= WEAKEST_SIGHT
         lag_s = None if lateness_s is None else plan.lag_s + lateness_s
         report = [
-            *_on_upsets(plan, upsets, longest_s, statistics.median(self._indexing_seen)),
+            *_on_upsets(plan, len(upsets), longest_s, sight, statistics.median(self._indexing_seen)),
             _on_lag(plan, lateness_s),
         ]
         report += self._lag_warnings.values() or [
@@ -179,32 +218,28 @@ class Procedure:
         return Commissioning(plan.knob, upset_s, len(upsets), plan.lag_s, lag_s, tuple(report), self._epoch)
 
 
-def _sight(upsets: list[UpsetLength]) -> float:
-    """The smallest factor by which one move's upset would usually have been found."""
-    return statistics.median(upset.least_seen for upset in upsets)
-
-
-def _on_upsets(plan: Plan, upsets: list[UpsetLength], longest_s: float, indexing_sight: float) -> list[str]:
-    sight, cautious = _sight(upsets), f"Verdicts on {plan.knob} keep the cautious wait."
+def _on_upsets(plan: Plan, moves: int, longest_s: float, sight: float, indexing_sight: float) -> list[str]:
+    cautious = f"Verdicts on {plan.knob} keep the cautious wait."
     if sight > WEAKEST_SIGHT:
         return [
             f"The jet is too unsteady, or has too few hits, to show a twofold upset. {cautious} "
-            "Try again with more hits, or on a calmer jet."
+            "Try again with more hits, on a calmer jet, or with a `--to` that keeps the jet in the beam."
         ]
     if longest_s == np.inf:
         return [
-            f"After move {len(upsets)}, the hit or indexing rate did not come back to its level within a stay of "
+            f"After move {moves}, the hit or indexing rate did not come back to its level within a stay of "
             f"{LONGER_STAYS[-1] * plan.stay_s:g} s. The jet may have changed by itself, the knob may have backlash, "
             f"or its upsets may be that long. {cautious} Try again with longer stays."
         ]
     unseen = "resolution" if indexing_sight <= WEAKEST_SIGHT else "indexing, as too few hits were indexed"
-    found = f"The longest upset in {len(upsets)} moves took {longest_s:.1f} s."
+    found = f"The longest upset in {moves} moves took {longest_s:.1f} s."
     return [
-        found if longest_s else f"None of {len(upsets)} moves upset the jet.",
+        found if longest_s else f"None of {moves} moves upset the jet.",
         f"Verdicts on {plan.knob} now wait for {longest_s:.1f} s, unless it has an `upset_s` or a kind that says "
-        f"otherwise. A like move upsets the jet for longer with a chance of at most 1 in {len(upsets) + 1}, which "
+        f"otherwise. A like move upsets the jet for longer with a chance of at most 1 in {moves + 1}, which "
         "counts within their 5%.",
-        f"It could not see a rare upset by less than a factor of {sight:.2f}, one of only the {unseen}, or "
+        f"It could not see a rare upset by less than a factor of {sight:.2f}, one of only the {unseen}, "
+        f"one that follows every move for over {LONGER_STAYS[-1] * plan.stay_s:g} s, or "
         f"those of moves beyond {' and '.join(map(shown, plan.away))}. Measure again after a change of nozzle, "
         "flow or medium.",
     ]

@@ -6,13 +6,15 @@ A verdict on a change of 20% would take such an upset for the change, so the wai
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.special import stdtrit
 
 from beamloop.api.commissioning.step_lag import Stay
 
 WINDOW_S = 0.4
 REFERENCE_SHARE = 0.25  # Of each stay: its end gives the level.
 FEWEST_STAYS = 8
-SURE_DEVIATIONS = 4.0  # Some dozen windows are tried, and a chance finding lengthens every verdict.
+# That one window shows an upset which is not there. About a hundred are tried, and a finding lengthens every verdict.
+FALSE_CHANCE = 1e-5
 GOES_ON_DEVIATIONS = 2.0  # A fading upset is followed down to this.
 
 
@@ -28,7 +30,8 @@ def mean_upset_s(stays: Sequence[Stay], slice_s: float) -> float:
         return 0.0
     shifts = (rates[:, :-1] - rates[:, -1:]) / np.maximum(rates.mean(axis=1, keepdims=True), 1e-9)
     deviations = shifts.mean(axis=0) * np.sqrt(len(rates)) / np.maximum(shifts.std(axis=0, ddof=1), 1e-9)
-    if not len(sure := np.flatnonzero(abs(deviations) > SURE_DEVIATIONS)):
+    # The scatter of a few stays may be low by chance, so the limit is Student's.
+    if not len(sure := np.flatnonzero(abs(deviations) > -stdtrit(len(rates) - 1, FALSE_CHANCE / 2))):
         return 0.0
     goes_on = deviations[sure[-1] :] * np.sign(deviations[sure[-1]]) > GOES_ON_DEVIATIONS
     return round(float(sure[-1] + np.r_[goes_on, False].argmin()) * width * slice_s, 2)
