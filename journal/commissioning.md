@@ -11,7 +11,7 @@ most that it gives up. Hence at least 39 moves, and 59 by default.
 |---|---|---|
 | The client sends ordinary commands | Stop, limits, the log and other people's moves work as for any move | A runner in the API, like that of trials, would outlast its client. Nobody wants a motor to go on for 13 minutes after Ctrl-C |
 | All moves carry the count of decisions from the start | A Stop between two moves finds nothing moving, and must still end it | |
-| The side is drawn for each move | Only the way back is watched, and an upset may come in one direction only | |
+| Each direction is the way back equally often, in a shuffled order | Only the way back is watched, and an upset may come in one direction only | A coin, and stays only at home: [N3034](bugs/N3034-commissioning-found-upsets-that-were-not-there.md), [N3135](bugs/N3135-commissioning-missed-the-way-there.md) |
 | The outcome lies in the store and in each ledger's file | The ledgers already carry what they learn of knobs into the next experiment so | Editing the cluster file would need a restart, and could not be revoked |
 | No bound if a twofold upset could not have been seen | Seeing nothing then proves nothing | |
 
