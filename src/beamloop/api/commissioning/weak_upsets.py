@@ -15,7 +15,7 @@ REFERENCE_SHARE = 0.25  # Of each stay: its end gives the level.
 FEWEST_STAYS = 8
 # That one window shows an upset which is not there. About a hundred are tried, and a finding lengthens every verdict.
 FALSE_CHANCE = 1e-5
-GOES_ON_CHANCE = 0.002  # A fading upset is followed until counting and the jet explain a window with this chance.
+GOES_ON_CHANCE = 0.002  # A fading upset is followed while chance explains a window less often than this.
 
 
 def mean_upset_s(stays: Sequence[Stay], slice_s: float) -> float:
@@ -33,5 +33,7 @@ def mean_upset_s(stays: Sequence[Stay], slice_s: float) -> float:
     # The scatter of a few stays may be low by chance, so the limit is Student's.
     if not len(sure := np.flatnonzero(abs(deviations) > -stdtrit(len(rates) - 1, FALSE_CHANCE / 2))):
         return 0.0
-    goes_on = deviations[sure[-1] :] * np.sign(deviations[sure[-1]]) > -stdtrit(len(rates) - 1, GOES_ON_CHANCE)
+    goes_on = deviations[sure[-1] :] * np.sign(deviations[sure[-1]]) > -stdtrit(
+        len(rates) - 1, GOES_ON_CHANCE
+    )
     return round(float(sure[-1] + np.r_[goes_on, False].argmin()) * width * slice_s, 2)
