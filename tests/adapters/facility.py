@@ -35,7 +35,9 @@ def stream():
         if random.random() < (0.6 if jet.value > 5 else 0.1):
             for y, x in random.integers(4, 122, (30, 2)):
                 image[y : y + 2, x : x + 2] += 30
-        yield SimpleNamespace(pulse_id=10**13 + index, image=image, unix_time=taken_at, intensity=1.0)
+        yield SimpleNamespace(
+            number=index + 1, pulse_id=10**13 + 4 * index, image=image, unix_time=taken_at, intensity=1.0
+        )
 
 
 detector, jet, pump = SimpleNamespace(stream=stream), Motor(0.0), Motor(1.0)

@@ -4,6 +4,7 @@ import asyncio
 import math
 import re
 import shutil
+import subprocess
 import sys
 import threading
 import time
@@ -16,8 +17,9 @@ import pytest
 
 from beamloop.adapters.gateway.lateness import QUIET_S
 from beamloop.adapters.gateway.messages import End, Image, Start
-from beamloop.adapters.source.frames import GeneratorSource, Runs
+from beamloop.adapters.source.frames import GeneratorSource
 from beamloop.adapters.source.knobs import PlainKnobs
+from beamloop.adapters.source.runs import Runs
 from beamloop.api.client.client import connect
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
@@ -38,11 +40,8 @@ INSTRUMENT = InstrumentConfig("gateway:1", "gateway:2", {"jet_um": KnobConfig((-
 PIXELS = np.zeros((2, 2), np.uint16)
 
 
-def messages_of(*items, stream_delay_s=0.1):
-    detector, tags = (
-        DetectorConfig("", 100, stream_delay_s=stream_delay_s),
-        TagsConfig(("off", "on"), "sender"),
-    )
+def messages_of(*items, stream_delay_s=0.1, by="sender"):
+    detector, tags = DetectorConfig("", 100, stream_delay_s=stream_delay_s), TagsConfig(("off", "on"), by)
     cluster = SimpleNamespace(detector=detector, tags=tags, values={"pulse_id": "int", "x_mm": "float"})
     runs = Runs(cluster, "source")
     return [message for item in items for message in runs.messages(item, 0.0)]
@@ -90,14 +89,77 @@ def test_declared_values_go_with_their_frame_and_a_wrong_one_costs_only_itself()
     ("pixels", "values", "cause"),
     [
         (None, {}, "no image"),
-        (PIXELS, {"tag": "dark"}, "'dark' is not among"),
-        (PIXELS, {"slot": -1}, "slot is -1"),
+        (PIXELS, {"slot": -1}, "no usable slot"),
     ],
 )
 def test_a_frame_that_cannot_be_used_is_counted_and_named(pixels, values, cause):
-    _, image = messages_of((1, pixels, values))
+    _, image = messages_of((1, pixels, values), by="slot")
     assert cause in str(image.pixels)
-    assert cause in image.warnings[0]
+    assert cause in image.warnings[-1]
+
+
+@pytest.mark.parametrize(
+    "name", ["tag", "slot", "monitor", "photon_ev", "time_s", "x_mm", "pulse_id", "undeclared"]
+)
+@pytest.mark.parametrize("odd", ["dark", np.arange(3), [1, 2], {}, b"\xff", 1j])
+def test_an_odd_value_costs_only_itself_and_is_named(name, odd):
+    good = {"tag": "on", "slot": 3, "monitor": 2, "photon_ev": 9e3, "time_s": 1e9, "x_mm": 4, "pulse_id": 5}
+    *_, image = messages_of((1, PIXELS, good), (2, PIXELS, good | {name: odd}), stream_delay_s=None)
+    assert (image.number, image.pixels.shape) == (1, (2, 2))
+    assert [name in warning for warning in image.warnings] == [True]
+    read = {"tag": image.tag == 1, "slot": image.slot == 3, "monitor": image.monitor == 2}
+    read |= {"photon_ev": image.photon_ev == 9e3} | {it: it in image.values for it in ("x_mm", "pulse_id")}
+    assert {key for key, is_there in read.items() if not is_there} == {name} & read.keys()
+
+
+def test_values_are_taken_as_facilities_give_them():
+    values = {
+        "time_s": np.datetime64("2001-09-09T01:46:40.25", "ns"),
+        "monitor": np.array([2.0], "f4"),
+        "photon_ev": np.ma.masked,
+        "tag": b"on",
+        "pulse_id": np.float64(2e10),
+        "x_mm": None,
+    }
+    _, image, bare = messages_of((np.array(7), PIXELS, values), (8.0, PIXELS, None), stream_delay_s=None)
+    assert (image.series_date_s, image.monitor, image.tag) == (1e9 + 0.25, 2, 1)
+    assert (image.values, image.warnings, bare.number) == ({"pulse_id": 2 * 10**10}, (), 1)
+    assert math.isnan(image.photon_ev)
+
+
+@pytest.mark.parametrize("none", [None, math.nan, np.datetime64("NaT")])
+@pytest.mark.parametrize("stream_delay_s", [None, 0.1])
+def test_a_shot_without_a_time_gets_the_earliest_that_it_can_have(none, stream_delay_s):
+    times = 1e9, 1e9 + 0.004, none, 1e9 + 5
+    items = ((number, PIXELS, {"time_s": time_s}) for number, time_s in enumerate(times))
+    _, *images = messages_of(*items, stream_delay_s=stream_delay_s)
+    assert [it.time_s for it in images] == pytest.approx([0, 0.004, 0.008, 5], abs=1e-6)
+
+
+def test_a_first_shot_without_a_time_is_saved_and_leaves_the_others_dated():
+    messages = messages_of((0, PIXELS, {"time_s": None}), (1, PIXELS, {"time_s": 1e9}), stream_delay_s=None)
+    assert list(map(type, messages)) == [Start, Image, End, Start, Image]
+    assert (messages[1].series_date_s, messages[4].series_date_s) == (None, 1e9)
+
+
+@pytest.mark.parametrize(("dtype", "invalid"), [("u2", 65535), ("f8", math.nan)])
+def test_masked_pixels_are_invalid(dtype, invalid):
+    _, image = messages_of((1, np.ma.array([[1, 900]], dtype, mask=[[False, True]])))
+    assert np.array_equal(image.pixels, [[1, invalid]], equal_nan=True)
+
+
+def test_a_tag_follows_the_number_that_was_yielded_in_every_run():
+    numbers = 401, 402, 10, 11, 7
+    images = [
+        it for it in messages_of(*((it, PIXELS) for it in numbers), by="frame") if isinstance(it, Image)
+    ]
+    assert [it.number % 2 for it in images] == [it % 2 for it in numbers]
+    assert [it.first_frame for it in images] == [1, 1, 0, 0, 1]
+
+
+def test_every_frame_of_the_first_run_vouches_that_it_has_lain_in_no_queue():
+    images = [it for it in messages_of(*((it, PIXELS) for it in (5, 6, 0))) if isinstance(it, Image)]
+    assert [it.published_after for it in images] == [0, 0.01, -math.inf]
 
 
 @pytest.mark.parametrize("item", [PIXELS, None, (1.5, PIXELS), (1, PIXELS, 3), (1,), (1, PIXELS, {}, 4)])
@@ -118,7 +180,7 @@ def test_a_large_frame_is_copied_whole_and_in_this_machine_s_byte_order(dtype, t
 
 @pytest.mark.parametrize("n_receivers", [1, 64])
 def test_each_receiver_has_its_turn_before_the_counter_misses_it(n_receivers):
-    world, cluster = World(0), SimpleNamespace(detector=None, tags=TagsConfig(), values={})
+    world, cluster = World(0), SimpleNamespace(detector=DetectorConfig("", 100), tags=TagsConfig(), values={})
     host = SimpleNamespace(random=world.random, now=world.now)
 
     async def fetch_all():
@@ -157,6 +219,39 @@ def test_plain_knobs_show_a_move_a_turn_by_hand_and_a_failure():
     for functions in {}, {"jet_um": float}, [float, float]:
         with pytest.raises(InputError, match="jet_um"):
             PlainKnobs(config, functions)
+
+
+@pytest.mark.parametrize("absence", ["of the agent", "of the getter", "none"])
+def test_a_stamp_vouches_only_for_time_in_which_the_knob_was_seen_at_rest(absence):
+    world, position = World(0), [0.0]
+    knobs = PlainKnobs(INSTRUMENT, {"jet_um": (lambda: position[-1], print)}, world.now)
+
+    async def story():
+        watching, before = asyncio.create_task(knobs.watch()), knobs.read()
+        await asyncio.sleep(2)
+        position[:] = {"of the agent": [5.0], "of the getter": [], "none": [0.0]}[absence]
+        await asyncio.sleep(0.2 if absence == "of the agent" else 2)
+        position[:] = [0.0]
+        await asyncio.sleep(2)
+        watching.cancel()
+        assert (knobs.read().stamps == before.stamps) == (absence == "none")
+
+    world.run(story())
+
+
+@pytest.mark.system
+def test_a_gateway_whose_source_fails_ends_though_its_module_has_a_thread(tmp_path):
+    (tmp_path / "mine.py").write_text(
+        "import threading\nthreading.Thread(target=threading.Event().wait).start()\nraise OSError('no stream')"
+    )
+    addresses = free_addresses()
+    instrument, nodes = InstrumentConfig(next(addresses)), local_nodes({}, addresses)
+    write_cluster(
+        Cluster(DetectorConfig("a.geom", 10), instrument, IndexingConfig(), nodes), tmp_path / "cluster.toml"
+    )
+    command = [sys.executable, "-m", "beamloop", "gateway", "--source", "mine:frames"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120, check=False)
+    assert (done.returncode, "no stream" in done.stderr) == (1, True)
 
 
 @pytest.mark.system

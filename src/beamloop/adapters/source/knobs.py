@@ -1,17 +1,23 @@
 """Knobs that are plain functions: one to get the position, one to set it, and perhaps one to stop."""
 
+import asyncio
 import logging
+import math
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from numbers import Real
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from beamloop.config.instrument import InstrumentConfig, same_position
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.errors import InputError, Refused
 
 log = logging.getLogger(__name__)
+
+WATCH_EVERY_S, LONGEST_UNSEEN_S = 0.05, 1.0
 
 
 class _Functions(NamedTuple):
@@ -21,12 +27,15 @@ class _Functions(NamedTuple):
 
 
 class PlainKnobs:
-    """They are asked at each reading, so a reading is never old. Each `set` runs on a thread of its own.
+    """They are asked at each reading, and by `watch` between readings. Each `set` runs on a thread of its own.
 
-    A knob is moving while its `set` has not returned, or if its position has changed since the reading before.
+    A knob is moving while its `set` has not returned, or if its position has changed since the reading before. Its
+    stamp changes when it moves, and when it has not been seen for a while, since it may have gone and come back.
     """
 
-    def __init__(self, config: InstrumentConfig, functions: Any) -> None:
+    def __init__(
+        self, config: InstrumentConfig, functions: Any, now: Callable[[], float] = time.monotonic
+    ) -> None:
         self._configs = {name: knob for name, knob in config.knobs.items() if not (knob.pv or knob.manual)}
         if not isinstance(functions, Mapping) or functions.keys() != self._configs.keys():
             raise InputError(
@@ -40,17 +49,34 @@ class PlainKnobs:
         self._positions: Setting = {}  # Where each knob was last seen to have moved to.
         self._moves = Counter[str]()
         self._setting: dict[str, threading.Thread] = {}
+        self._now, self._seen_at, self._has_moved = now, math.inf, False
 
     def read(self) -> KnobReading:
         moving = any(thread.is_alive() for thread in self._setting.values())
+        values = self._look()
+        moving, self._has_moved = moving or self._has_moved, False
+        return KnobReading(values, moving, "", stamps={name: str(self._moves[name]) for name in values})
+
+    async def watch(self) -> NoReturn:
+        """So that the stamps hold while no agent asks. It must run on the thread that calls `read`."""
+        while True:
+            await asyncio.sleep(WATCH_EVERY_S)
+            if not 0 <= self._now() - self._seen_at < WATCH_EVERY_S:
+                with suppress(Refused):  # The agent hears of it at its own reading.
+                    self._look()
+
+    def _look(self) -> Setting:
         values = {name: self._position_of(name) for name in self._functions}
+        if self._now() > self._seen_at + LONGEST_UNSEEN_S:
+            self._moves.update(values.keys())
+        self._seen_at = self._now()
         for name, value in values.items():
             if not same_position(
                 self._positions.setdefault(name, value), value, self._configs[name].tolerance
             ):
-                self._positions[name], moving = value, True
+                self._positions[name], self._has_moved = value, True
                 self._moves[name] += 1
-        return KnobReading(values, moving, "", stamps={name: str(self._moves[name]) for name in values})
+        return values
 
     def move(self, command: str, targets: Setting) -> None:
         if busy := [name for name, thread in self._setting.items() if name in targets and thread.is_alive()]:

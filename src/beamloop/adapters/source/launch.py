@@ -1,9 +1,11 @@
 """Starts a gateway for a user's own source, and serves their knobs."""
 
 import asyncio
+import os
 import pkgutil
 import sys
 import threading
+import time
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
@@ -20,6 +22,7 @@ from beamloop.errors import InputError
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 
+_OTHER_THREADS_S = 2.0
 _GIL_TURN_S = 0.0002  # The generator's thread waits this long for the interpreter after each copy.
 
 
@@ -33,6 +36,7 @@ def run_gateway(
         raise InputError(
             "--knobs needs `motors` under [instrument], with another port than that of `counter`."
         )
+    threading.Thread(target=_end_with_main_thread, name="ending", daemon=True).start()
     sys.path.insert(0, str(Path(cluster.folder).resolve()))
     if not callable(generator := _imported(function)):
         raise InputError(f"{function} is no function. Name one that takes no arguments, and yields frames.")
@@ -62,6 +66,13 @@ def run_gateway(
     run_process(host.name, program, host.folder, starts_of(cluster, host.name))
 
 
+def _end_with_main_thread() -> None:
+    """The interpreter would wait for ever for a thread that the user's libraries have started."""
+    threading.main_thread().join()
+    time.sleep(_OTHER_THREADS_S)
+    os._exit(1)
+
+
 def _imported(name: str) -> Any:
     try:
         return pkgutil.resolve_name(name)
@@ -81,7 +92,7 @@ async def _serve(cluster: Cluster, knobs: PlainKnobs) -> None:
         serve_knobs(router := Router(), knobs)
         try:
             async with host_in(cluster, "motors").listen(cluster.instrument.motors or "", router):
-                await asyncio.Future()
+                await knobs.watch()
         except Exception as error:
             ended.set_exception(error)
 
