@@ -1,5 +1,6 @@
 import asyncio
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -146,6 +147,24 @@ def test_what_a_process_prints_is_in_its_log_while_it_runs(cluster_file, monkeyp
 
     monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
     assert asyncio.run(story()).startswith("connecting")
+
+
+@pytest.mark.system
+@pytest.mark.parametrize("can_be_made", [True, False])
+def test_a_process_is_started_again_though_the_folder_of_logs_was_removed(cluster_file, can_be_made):
+    async def story():
+        async with Supervisor(cluster_file) as supervisor, asyncio.timeout(60):
+            supervisor.start("mine", ["sleep", "600"])
+            first = supervisor.processes["mine"]
+            shutil.rmtree(supervisor.logs)
+            if not can_be_made:
+                supervisor.logs.touch()
+            first.kill()
+            while supervisor.processes["mine"] is first:
+                await asyncio.sleep(0.05)
+            assert supervisor.log_of("mine").exists() == can_be_made
+
+    asyncio.run(story())
 
 
 SUPERVISING = """

@@ -8,9 +8,9 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import closing, suppress
+from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from pathlib import Path
-from typing import Self
+from typing import BinaryIO, Self
 
 from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster
@@ -190,7 +190,7 @@ class Supervisor:
         return self.logs / f"{name}.log"
 
     def _spawn(self, name: str) -> None:
-        with self.log_of(name).open("ab") as output:
+        with self._opened_log(name) as output:
             self.processes[name] = subprocess.Popen(
                 self._commands[name],
                 stdin=subprocess.DEVNULL,
@@ -199,6 +199,15 @@ class Supervisor:
                 process_group=0,
                 env=_ONE_THREAD | _UNBUFFERED | os.environ | {SUPERVISOR_VARIABLE: str(os.getpid())},
             )
+
+    def _opened_log(self, name: str) -> AbstractContextManager[BinaryIO | None]:
+        """A process whose log cannot be written runs all the same, and prints where this one does."""
+        try:
+            self.logs.mkdir(parents=True, exist_ok=True)
+            return self.log_of(name).open("ab")
+        except OSError as error:
+            log.warning("Cannot write %s: %s.", self.log_of(name), error.strerror)
+            return nullcontext()
 
     async def _keep(self, name: str) -> None:
         pause_s, longest_s = RESTART_PAUSE_S
@@ -224,5 +233,7 @@ class Supervisor:
             pause_s = RESTART_PAUSE_S[0] if lasted else min(2 * pause_s, longest_s)
             log.info("%s ended, and starts again in %.1f s: %s", name, pause_s, last_words)
             await asyncio.sleep(pause_s)
-            with suppress(OSError):  # A full disk must not end the supervision.
+            try:
                 self._spawn(name)
+            except OSError as error:  # A lack of memory, say, must not end the supervision.
+                log.warning("Cannot start %s: %s", name, error)

@@ -14,6 +14,7 @@ from beamloop.control.instrument import BEHIND_KEPT_S
 _SPARE_S = 0.03  # Of the counter's lag: the next image may be this much later than the last.
 _PUNCTUAL_S = 0.1  # An image that arrives within this of the end of its exposure has lain in no queue.
 _WORST_KEPT_S = 30.0  # For an agent that has missed some readings.
+_LONGEST_BATCH_S = 5.0
 _WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
 
 
@@ -145,10 +146,16 @@ class Count:
 
     def behind_s(self, now: float, *, quiet: bool) -> float:
         """The worst lateness of the last moment, and of images that may still be queued behind the latest."""
-        late_s = [late_s for at, late_s in self._late if at > now - BEHIND_KEPT_S]
+        late_s = [late_s for at, late_s in self._late if not self._is_over(at, late_s, now)]
         if not quiet and (origin := self._newest.origin):
             late_s.append(self._lateness_s(self._newest, origin.seen_at))
         return max(self.waiting_s(now), *late_s, 0.0)
+
+    def _is_over(self, at: float, late_s: float, now: float) -> bool:
+        """Prompt images end a lateness. A silence of about its own length may be only the wait for the next batch."""
+        wait_s = min(1.5 * (late_s + self._stream.counter_lag_s), _LONGEST_BATCH_S)
+        origin = self._newest.origin
+        return at <= (origin.seen_at if origin and now < at + wait_s else now) - BEHIND_KEPT_S
 
     def _lateness_s(self, stamp: _Stamp, now: float) -> float:
         """How much older the image may be than the counter's lag allows."""
