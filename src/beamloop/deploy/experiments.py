@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
 from beamloop.config.file import read_cluster, write_cluster, write_nodes
 from beamloop.config.members import MemberList
+from beamloop.control.site_knobs import keep_for_site, of_site
 from beamloop.deploy.kept_settings import KEPT_FILE
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
@@ -146,7 +147,9 @@ def delete(current: Cluster, name: str) -> list[Path]:
         if not _lock_folders(cluster, locks):
             raise InputError(f"The experiment {name} is running here, or is being read. Stop that first.")
         identities, members = {*experiments_here(cluster).values()}, members_here(cluster)
+        knobs = of_site(current)
         with suppress(OSError):  # A full disk has room for that afterwards.
+            keep_for_site(current, knobs)
             _mark_deleted(current, identities, members)
         try:
             # The kept file goes last, since it says which folders are the nodes'.
@@ -158,6 +161,7 @@ def delete(current: Cluster, name: str) -> list[Path]:
                 part.unlink(missing_ok=True)
             with suppress(OSError):  # It stays if somebody keeps other files in it.
                 cluster.experiment_folder.rmdir()
+            keep_for_site(current, knobs)
             _mark_deleted(current, identities, members)
         except OSError as error:
             raise InputError(f"Cannot delete {error.filename}: {error.strerror}.") from None
