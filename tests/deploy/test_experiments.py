@@ -24,7 +24,7 @@ from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.instrument import StoreConfig
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.store.etcd.node import prefix_of
-from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
+from beamloop.deploy.experiments import check_one_experiment, chosen_cluster, keep_cluster_file
 from beamloop.deploy.joining import found_if_alone
 from beamloop.deploy.waking import lies_here
 from beamloop.errors import InputError
@@ -336,3 +336,21 @@ def test_a_new_experiment_leaves_metadata_that_looks_like_its_keys_alone(run, tm
     before = read_cluster(file)
     assert run("experiment", "new", "team-b")[0] == 0
     assert read_cluster(file) == replace(before, experiment="team-b", earlier_experiments=("default",))
+
+
+def test_a_resumed_experiment_keeps_its_own_metadata_and_polarisation(run, tmp_path):
+    def edit(team, polarisation, **more):
+        cluster = read_cluster(file)
+        detector = replace(cluster.detector, polarisation=polarisation)
+        write_cluster(replace(cluster, metadata={"team": team}, detector=detector, **more), file)
+
+    file = tmp_path / "cluster.toml"
+    edit("a", 1.0)
+    collect(tmp_path)
+    run("experiment", "new", "b")
+    edit("b", 0.0, experiment="default")
+    keep_cluster_file(read_cluster(file))
+    resumed = chosen_cluster(file, None)
+    edit("b", 0.0, experiment="b")
+    for cluster in resumed, chosen_cluster(file, "default"):
+        assert (cluster.metadata, cluster.detector.polarisation) == ({"team": "a"}, 1.0)

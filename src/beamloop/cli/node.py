@@ -41,7 +41,7 @@ def node(
     from beamloop.control.earlier.folders import RealEarlierFolders
     from beamloop.control.earlier.links import note_data
     from beamloop.deploy.allocation import with_brokers
-    from beamloop.deploy.experiments import chosen_cluster
+    from beamloop.deploy.experiments import chosen_cluster, with_own_facts
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.kept_settings import KEPT_FILE
     from beamloop.deploy.logs import starts_of
@@ -51,7 +51,7 @@ def node(
     from beamloop.errors import InputError
     from beamloop.net.access import credentials_of, host_in, members_here
 
-    cluster = read_cluster(cluster_file)
+    cluster = with_own_facts(read_cluster(cluster_file))
     if (address and role != "broker") or (broker and role != "worker"):
         raise InputError("--address is only for a broker, and --broker only for a worker.")
     if address or broker:

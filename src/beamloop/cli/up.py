@@ -29,7 +29,12 @@ def up(
     from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
     from beamloop.deploy.edge_disks import check_edge_disks
-    from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file, lack_of_nodes
+    from beamloop.deploy.experiments import (
+        check_one_experiment,
+        keep_cluster_file,
+        lack_of_nodes,
+        with_own_facts,
+    )
     from beamloop.deploy.machine import is_here, nodes_on
     from beamloop.deploy.members import present_members, to_run
     from beamloop.deploy.own_credentials import make_credentials_if_needed
@@ -55,6 +60,12 @@ def up(
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
     check_edge_disks(members.known.applied_to(cluster), nodes)
+    if with_own_facts(cluster) != cluster:
+        print(
+            f"{cluster.experiment} is resumed with the [metadata] and the polarisation that it had. To use those of "
+            "the cluster file, take its name out of `earlier_experiments`.",
+            flush=True,
+        )
     add_lane_secret(cluster)
     if news := keep_token_files_current(cluster):
         print(news, flush=True)

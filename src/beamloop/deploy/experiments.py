@@ -44,8 +44,19 @@ class Experiment(msgspec.Struct, frozen=True):
 def chosen_cluster(cluster_file: Path, name: str | None) -> Cluster:
     """An earlier experiment has the nodes and settings that it last ran with, and today's credentials and archive."""
     current = read_cluster(cluster_file)
-    chosen = current if name is None or name == current.experiment else _as_it_ran(current, name)
+    chosen = (
+        with_own_facts(current) if name in (None, current.experiment) else _as_it_ran(current, name or "")
+    )
     return members_here(chosen).applied_to(chosen)
+
+
+def with_own_facts(cluster: Cluster) -> Cluster:
+    """A resumed experiment keeps its metadata and polarisation, since the file's are a later team's by then."""
+    if cluster.experiment not in cluster.earlier_experiments:
+        return cluster
+    then = _as_it_ran(cluster, cluster.experiment)
+    detector = replace(cluster.detector, polarisation=then.detector.polarisation)
+    return replace(cluster, metadata=then.metadata, detector=detector)
 
 
 def has_kept_file(cluster: Cluster) -> bool:
@@ -56,7 +67,7 @@ def has_kept_file(cluster: Cluster) -> bool:
 
 def keep_cluster_file(cluster: Cluster) -> None:
     with suppress(OSError):  # `start_next` tries again, and other machines keep it too.
-        write_cluster(cluster, cluster.experiment_folder / KEPT_FILE)
+        write_cluster(with_own_facts(cluster), cluster.experiment_folder / KEPT_FILE)
 
 
 def lack_of_nodes(cluster: Cluster, known: MemberList) -> str:
