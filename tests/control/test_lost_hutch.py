@@ -153,6 +153,31 @@ def test_an_export_finds_the_epochs_that_a_backup_has_set_apart(ending, monkeypa
         assert apart[0].first_frame == today.final_end(apart[0])
 
 
+def test_an_export_finds_the_later_epochs_of_a_backup_that_was_put_back_and_never_started(monkeypatch):
+    site = Site()
+    # Nodes that are only woken to be read take nothing back from the archive.
+    monkeypatch.setattr(Endorser, "admitted", lambda *_: asyncio.sleep(1, []))
+
+    async def story():
+        await site.take_a_run()
+        host = site.world.host("reader")
+        then = await stored_map(open_store(host, site.cluster))
+        backup = {name: site.world.disks[name].snapshot() for name in EDGES}
+        site.instrument.turn("jet_um", 2.0)
+        await asyncio.sleep(8)
+        site.lose_hutch([])
+        for name, files in backup.items():
+            site.world.rollback(name, files)
+        site.up(*EDGES, *CENTRE)
+        await asyncio.sleep(3)
+        snapshot = Snapshot(host, site.cluster, then, {}, may_be_backup=True)
+        assert snapshot.may_have_other_pasts
+        return await other_pasts(snapshot, 5.0)
+
+    (past,) = site.world.run(story())
+    assert 2.0 in [past.map.epochs[number].setting["jet_um"] for number in past.numbers]
+
+
 def test_an_old_store_among_empty_edge_nodes_uses_no_run_again():
     site = Site()
 

@@ -3,7 +3,7 @@
 Today's map uses their numbers for other frames, so each past has a map of its own, which the control log gives.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import closing
 from typing import NamedTuple
 
@@ -25,10 +25,14 @@ async def other_pasts(snapshot: Snapshot, patience_s: float) -> list[OtherPast]:
     """The newest first. Raises `Unreachable` if too few edge nodes answer."""
     with closing(ControlLog(snapshot.host, snapshot.cluster.nodes("edge"))) as control_log:
         contents, _ = await control_log.gather(patience_s)
+        at_the_hutch = _extent_of(contents)
         if not snapshot.due:  # A hutch that runs gets those entries back by itself.
             await control_log.read_archive(snapshot.cluster.nodes("archive"))
     pasts: list[OtherPast] = []
-    for opened, known in _earlier_maps(contents):
+    # If the archive knows more, the hutch's folders are a backup, and even the newest opening is not their past.
+    is_backup = at_the_hutch != _extent_of(contents)
+    for opening in *[contents] * is_backup, *contents.earlier_openings():
+        opened, known = opening.last_opened, _map_of(opening)
         later = [snapshot.map, *(it.map for it in pasts)]
         numbers = []
         for epoch in (it for it in known.epochs if it.kind == "steady"):
@@ -40,14 +44,18 @@ async def other_pasts(snapshot: Snapshot, patience_s: float) -> list[OtherPast]:
     return pasts
 
 
-def _earlier_maps(contents: ControlLogContents) -> Iterator[tuple[int, EpochMap]]:
-    """The map at the end of each earlier opening of the store."""
-    for earlier in contents.earlier_openings():
-        entries, watermark = earlier.before_gap(0).noted_after(0)
-        known = EpochMap()
-        for writes in *(entry.writes for entry in entries), map_writes([], watermark):
-            known.apply(of_the_map(writes), None)
-        yield earlier.last_opened, known
+def _map_of(contents: ControlLogContents) -> EpochMap:
+    """The map at the end of their last opening of the store."""
+    entries, watermark = contents.before_gap(0).noted_after(0)
+    known = EpochMap()
+    for writes in *(entry.writes for entry in entries), map_writes([], watermark):
+        known.apply(of_the_map(writes), None)
+    return known
+
+
+def _extent_of(contents: ControlLogContents) -> tuple[object, ...]:
+    known = _map_of(contents)
+    return contents.last_opened, len(known.epochs), known.watermark
 
 
 def _first_own_frame(epoch: Epoch, later: Sequence[EpochMap]) -> int:

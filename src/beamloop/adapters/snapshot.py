@@ -59,11 +59,15 @@ class Snapshot(NamedTuple):
     silent: frozenset[str] = frozenset()  # The edge nodes that may know of later epochs, and did not answer.
     # The hutch is stopped, or started without the archive. Only the archive can tell that from a backup.
     may_be_backup: bool = False
-    was_restarted: bool = False  # The whole hutch was, at some time. Only then can there be another past.
+    was_restarted: bool = False  # The whole hutch was, at some time.
     logged: LoggedResults | None = None  # Later snapshots go on with it.
     # Of a stopped cluster: the keys and values that the control log has, and no store node.
     witnessed: tuple[tuple[str, bytes], ...] = ()
     is_running: bool = False  # Only `open_cluster` tells.
+
+    @property
+    def may_have_other_pasts(self) -> bool:
+        return self.was_restarted or (self.may_be_backup and bool(self.cluster.nodes("archive")))
 
     @property
     def holders(self) -> list[Node]:
