@@ -37,5 +37,6 @@ def test_the_page_follows_a_scan_and_the_empty_part_is_no_trouble_with_a_jet(tmp
         page.select_option("#map-y", "")
         wait_until(lambda: page.evaluate(DRAWN_LINE) == [0.5, 0.0] * (SIDE // 2))
         result = rig.settled()
-        assert sum(it["no_jet"] for it in rig.client.get("epochs/0/windows")) > 0
+        assert rig.client.frames()["usable"].all()
+        assert result.edge.hit_rate.value == pytest.approx(HAS_CRYSTAL.mean(), rel=0.02)
         assert not result.jet_steps and not [it for it in result.warnings if "jet" in it]

@@ -10,10 +10,9 @@ import numpy as np
 import pytest
 
 from beamloop.api.client.shots_client import _table_of
-from beamloop.config.members import VALUES_FORMAT, MemberList
 from beamloop.errors import Unreachable
 from beamloop.model.records import PEAK, ROW, Kind, Records
-from beamloop.model.shot_documents import LaterValues
+from beamloop.model.shot_documents import LaterValues, ValuesCall
 from beamloop.model.values import pack_values
 from beamloop.shots import frames, maps, service
 from beamloop.shots.joining import RunValues
@@ -45,6 +44,11 @@ def hutch(monkeypatch, request):
     return hutch
 
 
+async def give(shots, later):
+    saver = shots.later_values
+    return await saver.save(later, await saver.take_turn(ValuesCall(later.by, later.keys, later.run)))
+
+
 async def time_shots(hutch, shots, timed):
     """A timing tool that is sometimes ahead of the frames and sometimes behind, and sends again after a failure."""
     chance = Random(1)
@@ -52,11 +56,12 @@ async def time_shots(hutch, shots, timed):
         await asyncio.sleep(chance.uniform(0, 0.6))
         new = range(len(timed), max(hutch.captured + chance.randrange(-300, 300), len(timed) + 1))
         with suppress(Unreachable):
-            await shots.save(
-                LaterValues("pulse_id", [2**40 + 5 * it for it in new], {"delay_ps": [it / 8 for it in new]})
+            await give(
+                shots,
+                LaterValues("pulse_id", [2**40 + 5 * it for it in new], {"delay_ps": [it / 8 for it in new]}),
             )
-            await shots.save(LaterValues("frame", [*new], {"laser_uj": [*new]}, run=1))
-            await shots.save(LaterValues("frame", [*new], {"laser_uj": [-1] * len(new)}, run=2))
+            await give(shots, LaterValues("frame", [*new], {"laser_uj": [*new]}, run=1))
+            await give(shots, LaterValues("frame", [*new], {"laser_uj": [-1] * len(new)}, run=2))
             timed += new
 
 
@@ -86,7 +91,6 @@ async def harm(hutch, chance):
 @pytest.mark.parametrize("hutch", range(2), indirect=True)
 def test_tables_and_a_live_map_end_with_the_truth_and_the_ledger_is_not_disturbed(hutch):
     async def story():
-        hutch.host.membership.members.learn(MemberList(stored_format=VALUES_FORMAT))
         with closing(service.Shots(hutch.host, hutch.cluster, hutch.store)) as shots:
             tool = hutch.host.spawn(time_shots(hutch, shots, []))
             viewer = hutch.host.spawn(keep_mapping(hutch, shots))
@@ -162,7 +166,9 @@ def values_from(*batches):
         values = RunValues(1)
         for run, packed in ordered:
             values.add(Records(Kind.ROWS, run, np.empty(0, ROW), np.empty(0, PEAK), values=packed))
-        found.append({name: it.tolist() for name, it in values.of(np.arange(3), {"x": "float"}).items()})
+        found.append(
+            {name: it.tolist() for name, it in values.of(np.arange(3), {"x": "float"}, None).items()}
+        )
     assert str(found[0]["x"]) == str(found[1]["x"])
     return [None if np.isnan(it) else it for it in found[0]["x"]]
 
@@ -184,6 +190,6 @@ def test_two_frames_under_one_number_and_another_runs_frames_give_no_value():
     assert values_from(*twice, (2, pack_values([2], {"x": [3]}))) == [1, None, None]
 
 
-def test_a_pulse_id_that_two_frames_have_names_neither():
+def test_the_frames_of_a_burst_all_get_the_value_of_their_pulse_id():
     later = pack_values([50, 60], {"x": [1, 2]}, "pulse_id", 7)
-    assert values_from((1, pack_values([0, 1, 2], {"pulse_id": [60, 50, 50]})), (0, later)) == [2, None, None]
+    assert values_from((1, pack_values([0, 1, 2], {"pulse_id": [50, 60, 60]})), (0, later)) == [1, 2, 2]

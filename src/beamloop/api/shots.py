@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import AsyncIterator
 from functools import partial
 from importlib import import_module
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
-from fastapi import Request, Response
+from fastapi import Query, Request, Response
 from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 
@@ -17,9 +17,18 @@ from beamloop.api.result_index import ResultIndex
 from beamloop.api.routes import Before, Count
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
-from beamloop.errors import InputError
+from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model.epochs import Epoch
-from beamloop.model.shot_documents import FramePiece, LaterValues, ShotMap, ValuesSaved
+from beamloop.model.shot_documents import (
+    MOST_PARTS,
+    FramePiece,
+    LaterValues,
+    ShotMap,
+    TableEnd,
+    Turn,
+    ValuesCall,
+    ValuesSaved,
+)
 from beamloop.model.value_names import ValueType
 
 if TYPE_CHECKING:
@@ -28,6 +37,8 @@ if TYPE_CHECKING:
 MOST_EPOCHS = 2000
 LOOKS_BACK = 50  # Among so many of the newest epochs, the default is the last steady one with frames.
 TABLE_TYPE = "application/octet-stream"
+_Part = Annotated[int, Query(ge=0, lt=MOST_PARTS)]
+_CALL_EXAMPLE = '{"by": "pulse_id", "keys": [7001, 7002]}'
 _EXAMPLE = '{"by": "pulse_id", "keys": [7001, 7002], "values": {"delay_ps": [0.31, null]}}'
 
 
@@ -47,6 +58,7 @@ class ShotRoutes:
 
     def add_to(self, routes: Routes) -> None:
         routes.get("/values", dict[str, ValueType])(self.declared_values)
+        routes.post("/values/turn", ValuesCall, {200: Turn})(self.take_turn)
         routes.post("/values", LaterValues, {200: ValuesSaved})(self.add_values)
         routes.get("/frames", bytes, TABLE_TYPE)(self.frames)
         routes.get("/map", ShotMap)(self.shot_map)
@@ -55,11 +67,31 @@ class ShotRoutes:
         """The values that the cluster file declares, with their types."""
         return as_json(self._services.cluster.values)
 
-    async def add_values(self, request: Request) -> Response:
-        """Save values that did not come with their frames. The answer comes once they are on two edge nodes."""
+    async def take_turn(self, request: Request) -> Response:
+        """Take a place in the order of corrections, for values that are about to be sent."""
+        call = await decoded_body(request, ValuesCall, "list of shots", _CALL_EXAMPLE)
+        return as_json(await (await self._loaded()).later_values.take_turn(call))
+
+    async def add_values(self, request: Request, turn: str = "", part: _Part = 0) -> Response:
+        """Save values that did not come with their frames. The answer comes once they are on two edge nodes.
+
+        With a `turn`, the request is safe to repeat. Several requests of one turn count in the order of their `part`.
+        """
         later = await decoded_body(request, LaterValues, "list of values", _EXAMPLE)
-        await (await self._loaded()).save(later)
-        return as_json(ValuesSaved(len(later.keys)))
+        saver = (await self._loaded()).later_values
+        if turn:
+            try:
+                taken = msgspec.json.decode(turn, type=Turn)
+            except msgspec.DecodeError as error:
+                raise InputError(f"This is not a turn that POST /values/turn gave: {error}.") from None
+        else:
+            saver.checked(later)
+            taken = await saver.take_turn(ValuesCall(later.by, later.keys, later.run))
+            if (
+                await request.is_disconnected()
+            ):  # Its sender may have gone on, and corrected these values since.
+                raise Unreachable("The sender no longer waits for an answer.")
+        return as_json(await saver.save(later, taken, part))
 
     async def frames(
         self,
@@ -75,10 +107,12 @@ class ShotRoutes:
         first = await anext(pieces)  # An error in it still gets its status and its words.
 
         async def parts() -> AsyncIterator[bytes]:
-            piece: FramePiece | None = first
-            while piece:
-                yield len(encoded := msgspec.msgpack.encode(piece)).to_bytes(4, "little") + encoded
-                piece = await anext(pieces, None)
+            yield _framed(first)
+            try:
+                async for piece in pieces:
+                    yield _framed(piece)
+            except BeamloopError as error:
+                yield _framed(TableEnd(str(error)))
 
         return StreamingResponse(parts(), media_type=TABLE_TYPE)
 
@@ -104,6 +138,8 @@ class ShotRoutes:
         shots, feed = await self._loaded(), self._services.feed
         await feed.current()
         await shots.read_epochs()
+        if first is None or (first if last is None else last) >= len(shots.epoch_map.epochs) - 1:
+            await shots.await_epochs()
         known, newest = shots.epoch_map, len(shots.epoch_map.epochs) - 1
         if first is None:
             if last is not None:
@@ -129,3 +165,7 @@ class ShotRoutes:
                 module = await host.offload(import_module, "beamloop.shots.service")
                 self._shots = module.Shots(host, cluster, store)
         return self._shots
+
+
+def _framed(piece: FramePiece | TableEnd) -> bytes:
+    return len(encoded := msgspec.msgpack.encode(piece)).to_bytes(4, "little") + encoded

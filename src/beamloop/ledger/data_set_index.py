@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.instrument import FLOAT32_STEP, InstrumentConfig
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.rules import answered_in, candidates_in
@@ -174,7 +174,7 @@ class _Index:
     def __init__(self, store: EpochStore, instrument: InstrumentConfig) -> None:
         self.instrument = instrument
         tolerances = sorted((name, knob.tolerance) for name, knob in instrument.knobs.items())
-        name = f"data sets {digest_of((tolerances, sorted(ignored_knobs(instrument))))}"
+        name = f"data sets {digest_of((tolerances, FLOAT32_STEP, sorted(ignored_knobs(instrument))))}"
         # By epoch: its kind when it was divided, and 1 more than the first epoch of its data set, or 0 for none.
         self._kinds, self._sets = store.column(f"kinds in {name}", np.uint64), store.column(name, np.int32)
         self._first_epochs = store.mapping(f"first epochs of {name}", Epoch, cached=0)

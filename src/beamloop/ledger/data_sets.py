@@ -12,7 +12,7 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 import msgspec
 import numpy as np
 
-from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
+from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, same_reading
 from beamloop.control.epoch_map import geometry_name
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.model.epochs import Epoch
@@ -52,7 +52,7 @@ class Division:
             return None
         knobs = self._instrument.knobs
         tolerances = [knobs[name].tolerance if name in knobs else 0.0 for name in values]
-        near = np.flatnonzero((abs(rows[:, 1:] - list(values.values())) <= tolerances).all(axis=1))
+        near = np.flatnonzero(same_reading(rows[:, 1:], np.array([*values.values()]), tolerances).all(axis=1))
         return int(rows[near[0], 0]) if len(near) else None
 
     def firsts_of(self, is_wanted: Callable[[Sample], bool]) -> Table:

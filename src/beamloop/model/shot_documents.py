@@ -6,6 +6,37 @@ import msgspec
 
 from beamloop.model.value_names import WholeNumber
 
+MOST_KEYS_SHOWN = 2400  # In a `ValuesCall`.
+MOST_PARTS = 1 << 16  # The requests of one turn.
+
+_Run = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+_Frames = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
+
+
+class ValuesCall(msgspec.Struct, frozen=True):
+    """The shots that values are about to be given for. Of more than 2,400 keys, give 2,400 that are evenly spread."""
+
+    by: Literal["frame", "pulse_id"]
+    keys: list[WholeNumber]
+    run: _Run | None = None
+
+
+class Moment(msgspec.Struct, frozen=True, array_like=True):
+    """How far a run had come when values were given by pulse id. It tells the shots that share an id apart."""
+
+    run: _Run
+    frame: _Frames  # Its newest with an id.
+    reach_frames: _Frames  # A repeated id names no frame that is further ahead. With 0, it names none at all.
+    is_recent: bool  # Nor for any that is further back.
+
+
+class Turn(msgspec.Struct, frozen=True, array_like=True):
+    """A call's place in the order of corrections. Pass it on as it is, as the query's `turn` of `POST /values`."""
+
+    number: Annotated[int, msgspec.Meta(gt=0, lt=(1 << 63) // MOST_PARTS)]
+    run: _Run | None
+    moment: Moment | None
+
 
 class LaterValues(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Each list of `values` has a number, or null, for each of the `keys`."""
@@ -13,11 +44,12 @@ class LaterValues(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     by: Literal["frame", "pulse_id"]
     keys: list[WholeNumber]
     values: dict[str, list[WholeNumber | float | None]]
-    run: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)] | None = None  # Frame numbers need it.
+    run: _Run | None = None  # Frame numbers need it.
 
 
 class ValuesSaved(msgspec.Struct, frozen=True):
     keys: int
+    unclear: int = 0  # Pulse ids that several shots have. Those shots' values are now missing.
 
 
 class FramePiece(msgspec.Struct, frozen=True):
@@ -27,6 +59,15 @@ class FramePiece(msgspec.Struct, frozen=True):
     run: int
     tags: tuple[str, ...]  # The names of the numbers in the column `tag`.
     columns: dict[str, tuple[str, bytes]]  # NumPy's name for each one's type, and its elements.
+    silent: tuple[
+        str, ...
+    ] = ()  # Edge nodes that did not answer. It lacks any frames and values that only they hold.
+
+
+class TableEnd(msgspec.Struct, frozen=True):
+    """Sent in place of a `FramePiece` if a table cannot be finished. The pieces before it are not the whole table."""
+
+    error: str = ""
 
 
 class Axis(msgspec.Struct, frozen=True):
@@ -54,3 +95,4 @@ class ShotMap(msgspec.Struct, frozen=True):
     outside: int  # Saved frames whose values lie beyond the bins.
     age_s: float | None  # Since the stretch that was read longest ago. Null while some has not been read.
     coverage: str  # The same in words.
+    silent: tuple[str, ...] = ()  # As in a `FramePiece`.

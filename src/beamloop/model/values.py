@@ -17,6 +17,7 @@ import numpy.typing as npt
 
 from beamloop.errors import InputError
 from beamloop.model.records import Table
+from beamloop.model.shot_documents import Moment
 from beamloop.model.value_names import MAX_VALUES, PULSE_ID, ValueType, require_name
 
 Values: TypeAlias = Mapping[str, npt.ArrayLike | Sequence[float | None]]
@@ -34,8 +35,11 @@ _LENGTHS = struct.Struct("<II")
 class Heading(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     columns: tuple[tuple[str, ValueType], ...]  # Those after the key.
     key: Key = "frame"
-    given_unix_ns: int = 0  # When values were given apart from their frames. 0 if they came with them.
+    turn: int = (
+        0  # Of two numbers for one shot, that of the higher turn counts. 0 if they came with their frames.
+    )
     run: int | None = None  # Of values that were given apart. Without it, pulse ids match in every run.
+    moment: Moment | None = None  # Of values that were given by pulse id.
 
 
 class Sheet(NamedTuple):
@@ -44,13 +48,18 @@ class Sheet(NamedTuple):
 
 
 def pack_values(
-    keys: npt.ArrayLike, values: Values, key: Key = "frame", given_unix_ns: int = 0, run: int | None = None
+    keys: npt.ArrayLike,
+    values: Values,
+    key: Key = "frame",
+    turn: int = 0,
+    run: int | None = None,
+    moment: Moment | None = None,
 ) -> bytes:
     """One sheet. `keys` are frame numbers or pulse ids. Raises `InputError` for names or numbers that do not fit."""
     numbers = np.asarray(keys)
     columns = {name: _column(name, given) for name, given in values.items()}
     described = tuple([(name, "float" if it.dtype.kind == "f" else "int") for name, it in columns.items()])
-    heading, line_type = _encoded(described, key, given_unix_ns, run)
+    heading, line_type = _encoded(described, key, turn, run, moment)
     lines = np.empty(len(numbers), line_type)
     lines[key] = numbers
     for name, column in columns.items():

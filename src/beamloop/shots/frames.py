@@ -1,15 +1,10 @@
 """A stretch of one epoch's frames as a table, read from the edge nodes and counted by the ledger's rules."""
 
-import asyncio
-import math
 from collections import defaultdict
-from collections.abc import Collection, Mapping
-from typing import NoReturn
+from collections.abc import Mapping
 
 import numpy as np
 
-from beamloop.config.cluster import Cluster, Node
-from beamloop.errors import Unreachable
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.rules import are_disputed, are_hits, row_rank, trait_bits, traits_of
 from beamloop.model.entries import Mark
@@ -28,55 +23,17 @@ from beamloop.model.records import (
 )
 from beamloop.model.value_names import ValueType
 from beamloop.net.host import Host
+from beamloop.shots.edge_logs import EdgeLogs
 from beamloop.shots.joining import Columns, PulseIds, RunValues, locate_later_values
+from beamloop.shots.pulse_ids import Bursts, PulseIdReader
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.copies import enough_answered, failure_domains
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
 
 STRETCH_FRAMES = 1 << 16
-PROBE_EVERY_S = 10.0
 
 ROW_COLUMNS = "frame", "time_s", "monitor", "slot", "lane", "n_found", "signal", "background", "solvent"
-
-
-class EdgeLogs:
-    """The edge nodes' logs, which keep every row for good."""
-
-    def __init__(self, host: Host, cluster: Cluster) -> None:
-        self.host, self._cluster = host, cluster
-        self._edges: list[Node] = []
-        self._ranges = RangeReader(host, [])
-        self._probed_at, self._probing = -math.inf, asyncio.Lock()
-
-    async def reader(self) -> RangeReader:
-        """It follows the nodes that are added and retired, and now and then tries the silent ones again."""
-        edges = self.host.membership.members.known.applied_to(self._cluster).nodes("edge")
-        if edges != self._edges:
-            self._ranges.close()
-            self._edges, self._ranges = edges, RangeReader(self.host, edges, patient=True)
-            self._probed_at = -math.inf
-        async with self._probing:
-            if self.host.now() > self._probed_at + PROBE_EVERY_S:
-                self._probed_at = self.host.now()
-                await self._ranges.probe()
-        return self._ranges
-
-    def require_enough(self) -> None:
-        """Raises `Unreachable` if both copies of a batch may be on nodes that did not answer."""
-        if not enough_answered(self._ranges.silent, failure_domains(self._edges)):
-            self.refuse_without(self._ranges.silent)
-
-    def refuse_without(self, silent: Collection[str]) -> NoReturn:
-        """Raises `Unreachable`. The next reader tries these nodes again."""
-        self._probed_at = -math.inf
-        raise Unreachable(
-            f"Frames may lie on the edge nodes {', '.join(sorted(silent))}, which are not answering."
-        )
-
-    def close(self) -> None:
-        self._ranges.close()
 
 
 class Stretch:
@@ -88,21 +45,33 @@ class Stretch:
         """`epoch` is at the indexing version that is to count."""
         self.epoch, self.first_frame, self.end_frame = epoch, first_frame, first_frame
         self.columns: Columns = {}  # One element for each saved frame, by rising number.
-        self.silent: set[str] = set()  # The nodes that did not say what they hold in the last update.
+        self.silent = frozenset[str]()  # The nodes that did not say what they hold in the last update.
         self._classifier, self._declared = classifier, declared
         self._read = BatchSet()
         self._pulse_ids: PulseIds | None = None
         self._records: _Records | None = None
+        self._bursts: Bursts | None = None
+        self._goes_by_pulse_id = False
 
-    async def update(self, logs: EdgeLogs, end_frame: int) -> bool:
-        """Take in all that is saved by now, up to this frame. Returns whether `columns` may have changed."""
-        ranges, frames = await logs.reader(), AskRange(self.epoch.run, self.first_frame, end_frame)
+    async def update(self, logs: EdgeLogs, run_ids: PulseIdReader, end_frame: int) -> None:
+        """Take in all that is saved by now, up to this frame."""
+        await logs.ask(lambda ranges: self._update(ranges, logs.host, run_ids, end_frame))
+
+    async def _update(self, ranges: RangeReader, host: Host, run_ids: PulseIdReader, end_frame: int) -> None:
+        async def bursts_if(are_needed: bool) -> Bursts | None:
+            return (await run_ids.of(self.epoch.run, ranges)).bursts if are_needed else None
+
+        frames, silent = AskRange(self.epoch.run, self.first_frame, end_frame), frozenset(ranges.silent)
         held, later = await ranges.locate(frames), await locate_later_values(ranges, frames, self._pulse_ids)
-        logs.require_enough()
-        self.silent = ranges.silent.copy()
+        self.silent = silent | ranges.silent
         listed = BatchSet.union([*held.values(), *later.values()])
-        if self.columns and end_frame == self.end_frame and listed <= self._read:
-            return False
+        if (
+            self.columns
+            and end_frame == self.end_frame
+            and listed <= self._read
+            and await bursts_if(self._goes_by_pulse_id) is self._bursts
+        ):
+            return
         # If it fails, the next update begins afresh.
         (records, self._records), (read, self._read) = (self._records, None), (self._read, BatchSet())
         if records is None:
@@ -111,19 +80,18 @@ class Stretch:
         async def take_in(by_node: dict[str, BatchSet]) -> None:
             lots: list[Lot] = []
             read.update(await ranges.read({name: its - read for name, its in by_node.items()}, lots.append))
-            logs.require_enough()
-            if unread := BatchSet.union(by_node.values()) - read:
-                raise Unreachable(f"The edge nodes listed {len(unread):,} batches that none of them gave.")
-            await logs.host.offload(records.add, [lot.records for lot in lots])
+            await host.offload(records.add, [lot.records for lot in lots])
 
         await take_in(held)
         await take_in(later)
-        ids = await logs.host.offload(records.pulse_ids, end_frame)
+        ids = await host.offload(records.pulse_ids, end_frame)
         if ids != self._pulse_ids:
             await take_in(await locate_later_values(ranges, frames, ids))
-        self.columns = await logs.host.offload(records.columns, end_frame, self._declared)
-        self._records, self._read, self._pulse_ids, self.end_frame = records, read, ids, end_frame
-        return True
+        self._goes_by_pulse_id = await host.offload(records.values.go_by_pulse_id)
+        bursts = await bursts_if(self._goes_by_pulse_id)
+        self.columns = await host.offload(records.columns, end_frame, self._declared, bursts)
+        self._records, self._read, self._pulse_ids, self._bursts = records, read, ids, bursts
+        self.end_frame, self.silent = end_frame, self.silent | ranges.silent
 
     def keep_only(self, names: set[str]) -> None:
         """Free all memory but these columns. If more is saved, the next update reads the whole stretch again."""
@@ -142,14 +110,14 @@ class _Records:
         self._outcomes = np.zeros(STRETCH_FRAMES, OUTCOME)
         self._outcome_ranks = self._ranks.copy()
         self._once_indexed = np.zeros(STRETCH_FRAMES, bool)
-        self._values = RunValues(epoch.run)
+        self.values = RunValues(epoch.run)
 
     def add(self, lots: list[Records]) -> None:
         by_kind = defaultdict[Kind, list[Records]](list)
         for records in lots:
             if records.run == self._epoch.run:
                 by_kind[records.kind].append(records)
-            self._values.add(records)
+            self.values.add(records)
         for kind, its in by_kind.items():
             rows = b"".join(it.rows.tobytes() for it in its)
             if kind in FRAME_KINDS:
@@ -159,9 +127,9 @@ class _Records:
                 self._add_outcomes(np.frombuffer(rows, OUTCOME))
 
     def pulse_ids(self, end_frame: int) -> PulseIds | None:
-        return self._values.pulse_ids(self._places(end_frame) + self._first)
+        return self.values.pulse_ids(self._places(end_frame) + self._first)
 
-    def columns(self, end_frame: int, declared: Mapping[str, ValueType]) -> Columns:
+    def columns(self, end_frame: int, declared: Mapping[str, ValueType], bursts: Bursts | None) -> Columns:
         places, epoch = self._places(end_frame), self._epoch
         rows, marks, outcomes = self._rows.take(places), self._marks[places], self._outcomes.take(places)
         clear = ~are_disputed(self._trait_bits[places])
@@ -178,7 +146,7 @@ class _Records:
             "indexed": indexed,
             "n_crystals": outcomes["n_crystals"] * indexed,
             "resolution_a": np.where(indexed, outcomes["resolution_a"], np.float32("nan")),
-            **self._values.of(rows["frame"], declared),
+            **self.values.of(rows["frame"], declared, bursts),
         }
 
     def _places(self, end_frame: int) -> Table:

@@ -9,6 +9,7 @@ import numpy as np
 from beamloop.model.records import Records, Table
 from beamloop.model.value_names import PULSE_ID, ValueType
 from beamloop.model.values import MISSING, MISSING_INT, STORED_TYPE, Sheet, index_run, join_values, sheets_in
+from beamloop.shots.pulse_ids import Bursts
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
@@ -22,7 +23,7 @@ ALL_LATER_VALUES = AskRange(MISSING_INT, 0, MISSING_INT, 0)  # Every negative ru
 
 _Given: TypeAlias = tuple[
     Table, Table, int
-]  # Places among the frames, their numbers, and when those were given.
+]  # Places among the frames, their numbers, and the turn in which those were given.
 
 
 class RunValues:
@@ -33,46 +34,71 @@ class RunValues:
         self._own: list[bytes] = []
         self._others: list[bytes] = []
 
+    def go_by_pulse_id(self) -> bool:
+        """Whether `of` needs the run's `bursts`."""
+        self._others = [join_values(self._others)]
+        return any(it.heading.key == PULSE_ID for it in self._later())
+
     def add(self, records: Records) -> None:
         if records.values:
             (self._own if records.run == self._run else self._others).append(records.values)
 
-    def of(self, frames: Table, declared: Mapping[str, ValueType], only: Collection[str] = ()) -> Columns:
+    def of(
+        self,
+        frames: Table,
+        declared: Mapping[str, ValueType],
+        bursts: Bursts | None,
+        only: Collection[str] = (),
+    ) -> Columns:
         """The declared values of these rising frame numbers, and any others that they have. Or `only` some.
 
-        The number that was given last counts. Two that differ and were given at once, as by two different frames under
-        one number, leave the value missing.
+        The number that was given last counts. The value is missing if that may have been meant for another shot, or
+        if two that differ were given at once, as by two different frames under one number.
         """
         self._own, self._others = [join_values(self._own)], [join_values(self._others)]
-        later = [it for it in sheets_in(*self._others) if it.heading.given_unix_ns]
-        sheets = [it for it in sheets_in(*self._own) + later if it.heading.run in (None, self._run)]
-        return _joined(frames, sheets, declared, only)
+        sheets = sheets_in(*self._own) + self._later()
+        given = defaultdict[str, list[_Given]](list, {name: [] for name in declared})
+
+        def note(sheet: Sheet, places: Table, lines: Table, are_sure: Table | None = None) -> None:
+            for name, of_type in sheet.heading.columns if len(places) else ():
+                if name in only or not only:
+                    taken = ~are_missing(numbers := sheet.lines[name][lines])
+                    if are_sure is not None:
+                        numbers[~are_sure] = MISSING[of_type]
+                    given[name].append((places[taken], numbers[taken], sheet.heading.turn))
+
+        for sheet in (it for it in sheets if it.heading.key == "frame"):
+            note(sheet, *_matches(frames, sheet.lines["frame"]))
+        if (by_id := [it for it in sheets if it.heading.key == PULSE_ID]) and given.get(PULSE_ID):
+            ids = _latest(given[PULSE_ID], len(frames), "int")
+            rising = ids[order := np.argsort(ids)[np.count_nonzero(ids == MISSING_INT) :]]
+            for sheet in by_id:
+                places, lines = _matches(rising, sheet.lines[PULSE_ID])
+                places, moment = order[places], sheet.heading.moment
+                if bursts and len(places):
+                    moment = moment if moment and moment.run == self._run else None
+                    meant, sure = bursts.meant(frames[places], ids[places], moment)
+                    note(sheet, places[meant], lines[meant], sure[meant])
+                else:
+                    note(sheet, places, lines)
+        return {name: _latest(its, len(frames), declared.get(name, "int")) for name, its in given.items()}
 
     def pulse_ids(self, frames: Table) -> PulseIds | None:
-        ids = self.of(frames, {PULSE_ID: "int"}, [PULSE_ID])[PULSE_ID]
+        ids = self.of(frames, {PULSE_ID: "int"}, None, [PULSE_ID])[PULSE_ID]
         return (int(ids.min()), int(ids.max())) if len(ids := ids[ids != MISSING_INT]) else None
 
+    def _later(self) -> list[Sheet]:
+        return [
+            it for it in sheets_in(*self._others) if it.heading.turn and it.heading.run in (None, self._run)
+        ]
 
-def _joined(
-    frames: Table, sheets: list[Sheet], declared: Mapping[str, ValueType], only: Collection[str]
-) -> Columns:
-    given = defaultdict[str, list[_Given]](list, {name: [] for name in declared})
 
-    def note(key: str, keys: Table, owners: Table) -> None:
-        for heading, lines in (it for it in sheets if it.heading.key == key and len(keys)):
-            places = np.minimum(np.searchsorted(keys, lines[key]), len(keys) - 1)
-            if (matches := keys[places] == lines[key]).any():
-                for name in (name for name, _ in heading.columns if name in only or not only):
-                    taken = matches & ~are_missing(lines[name])
-                    given[name].append((owners[places[taken]], lines[name][taken], heading.given_unix_ns))
-
-    note("frame", frames, np.arange(len(frames)))
-    if any(it.heading.key == PULSE_ID for it in sheets) and given.get(PULSE_ID):
-        ids = _latest(given[PULSE_ID], len(frames), "int")
-        ids, owners, counts = np.unique(ids, return_index=True, return_counts=True)
-        is_clear = (counts == 1) & (ids != MISSING_INT)  # An id that two frames have names neither.
-        note(PULSE_ID, ids[is_clear], owners[is_clear])
-    return {name: _latest(its, len(frames), declared.get(name, "int")) for name, its in given.items()}
+def _matches(rising: Table, keys: Table) -> tuple[Table, Table]:
+    """The indices into both, of every pair that is equal."""
+    firsts = np.searchsorted(rising, keys)
+    counts = np.searchsorted(rising, keys, "right") - firsts
+    lines = np.repeat(np.arange(len(keys)), counts)
+    return (firsts - counts.cumsum() + counts)[lines] + np.arange(len(lines)), lines
 
 
 def are_missing(column: Table) -> Table:
@@ -105,10 +131,10 @@ def _latest(given: list[_Given], n_frames: int, of_type: ValueType) -> Table:
     if not (given := sorted((it for it in given if len(it[0])), key=lambda it: it[2])):
         return column
     places = np.concatenate([it for it, _, _ in given])
-    numbers = np.concatenate([it for _, it, _ in given], dtype=column.dtype)
-    times = np.repeat([unix_ns for *_, unix_ns in given], [len(it) for it, _, _ in given])
+    numbers = np.concatenate([as_floats(it) if of_type == "float" else it for _, it, _ in given])
+    turns = np.repeat([turn for *_, turn in given], [len(it) for it, _, _ in given])
     np.maximum.at(last := np.full(n_frames, -1), places, np.arange(len(places)))
     winners = last[places]
     column[places] = numbers[winners]
-    column[places[(times == times[winners]) & (numbers != numbers[winners])]] = MISSING[of_type]
+    column[places[(turns == turns[winners]) & (numbers != numbers[winners])]] = MISSING[of_type]
     return column

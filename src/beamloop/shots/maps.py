@@ -12,10 +12,11 @@ from beamloop.model.records import Table
 from beamloop.model.shot_documents import Axis, ShotMap
 from beamloop.model.value_names import ValueType
 from beamloop.shots.bins import Bins, bins_over
-from beamloop.shots.frames import STRETCH_FRAMES, EdgeLogs, Stretch
+from beamloop.shots.edge_logs import EdgeLogs
+from beamloop.shots.frames import STRETCH_FRAMES, Stretch
 from beamloop.shots.joining import Columns, as_floats
+from beamloop.shots.pulse_ids import PulseIdReader
 
-MOST_STRETCHES = 1024
 MOST_FRAMES = 64 * STRETCH_FRAMES  # A map of more shows the newest.
 MOST_CELLS = 250_000
 WORK_FOR_S = 0.5  # Then an update begins no further stretch.
@@ -28,9 +29,14 @@ class Survey:
     """What a map needs of the frames of some epochs."""
 
     def __init__(
-        self, names: Sequence[str], classifier: FrameClassifier, declared: Mapping[str, ValueType]
+        self,
+        names: Sequence[str],
+        classifier: FrameClassifier,
+        declared: Mapping[str, ValueType],
+        run_ids: PulseIdReader,
     ) -> None:
         self._names, self._classifier, self._declared = names, classifier, declared
+        self._run_ids = run_ids
         self._stretches: dict[
             tuple[int, int, int], Stretch
         ] = {}  # By epoch, indexing version and first frame.
@@ -52,19 +58,19 @@ class Survey:
             if logs.host.now() > began + WORK_FOR_S:
                 break
 
-    def map(self, bins: Sequence[int | Bins], now: float) -> ShotMap:
+    def map(self, bins: Sequence[int | Bins], tolerances: Sequence[float], now: float) -> ShotMap:
         """Raises `InputError` if there would be too many cells."""
         pieces = [it.columns for it in self._stretches.values() if it.columns]
         beam, hit, refined, indexed = (_joined(pieces, name, bool) for name in _COUNTED)
         values = [_joined(pieces, name, float) for name in self._names]
         known = np.logical_and.reduce([np.isfinite(it) for it in values])
         axes = [
-            bins_over(numbers[known], it) if isinstance(it, int) else it
-            for it, numbers in zip(bins, values, strict=True)
+            bins_over(numbers[known], it, tolerance, with_gaps=len(bins) > 1) if isinstance(it, int) else it
+            for it, numbers, tolerance in zip(bins, values, tolerances, strict=True)
         ]
         cells, n_cells, inside = np.zeros(len(known), np.int64), 1, known.copy()
-        for axis, numbers in zip(axes, values, strict=True):
-            places = axis.places(numbers)
+        for axis, numbers, tolerance in zip(axes, values, tolerances, strict=True):
+            places = axis.places(numbers, tolerance)
             cells, n_cells, inside = (
                 cells + places * n_cells,
                 n_cells * len(axis.centres),
@@ -84,6 +90,13 @@ class Survey:
         words += [f"{without_values:,} lack {' or '.join(self._names)}."] * bool(without_values)
         words += [f"{outside:,} lie beyond the bins."] * bool(outside)
         words += [f"The yield rests on {n_refined.sum():,} of {hits.sum():,} hits."] * bool(hits.sum())
+        words += [
+            f"{name} has too many positions to show, so they are pooled in {len(it.centres):,} equal bins."
+            for name, it in zip(self._names, axes, strict=True)
+            if it.are_pooled and len(axes) > 1
+        ]
+        silent = sorted({name for it in self._stretches.values() for name in it.silent})
+        words += [f"What only the silent nodes {', '.join(silent)} hold is left out."] * bool(silent)
         return ShotMap(
             *self._epochs,
             [
@@ -102,6 +115,7 @@ class Survey:
             outside,
             age_s if age_s < math.inf else None,
             " ".join(words),
+            tuple(silent),
         )
 
     def _plan(self, epochs: Sequence[Epoch]) -> dict[Stretch, int]:
@@ -112,8 +126,8 @@ class Survey:
             for first in reversed(
                 range(epoch.first_frame, end_frame := epoch.end_frame or 0, STRETCH_FRAMES)
             ):
-                if self._captured >= MOST_FRAMES or len(ends) >= MOST_STRETCHES:
-                    self._is_cut = True
+                if self._captured >= MOST_FRAMES:
+                    self._epochs, self._is_cut = (min(self._stretches)[0], epochs[-1].number), True
                     return ends
                 key = epoch.number, epoch.indexing.version, first
                 stretch = before.get(key) or Stretch(epoch, first, self._classifier, self._declared)
@@ -123,7 +137,7 @@ class Survey:
 
     async def _read(self, logs: EdgeLogs, stretch: Stretch, end_frame: int) -> None:
         began = logs.host.now()
-        await stretch.update(logs, end_frame)
+        await stretch.update(logs, self._run_ids, end_frame)
         self._read_at[stretch] = began
 
 

@@ -4,29 +4,28 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 
-import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.members import VALUES_FORMAT
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.counting.frame_classifier import reader_for
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import PEAK, ROW, Kind, Records
 from beamloop.model.results import Result
-from beamloop.model.shot_documents import FramePiece, LaterValues, ShotMap
-from beamloop.model.values import MISSING, STORED_TYPE, pack_values
+from beamloop.model.shot_documents import FramePiece, ShotMap
 from beamloop.net.host import Host
 from beamloop.shots.bins import parse_bins
-from beamloop.shots.frames import ROW_COLUMNS, STRETCH_FRAMES, EdgeLogs, Stretch
+from beamloop.shots.edge_logs import EdgeLogs
+from beamloop.shots.frames import ROW_COLUMNS, STRETCH_FRAMES, Stretch
+from beamloop.shots.later_values import LaterValueSaver
 from beamloop.shots.maps import Survey
-from beamloop.storage.client import LogClient
+from beamloop.shots.pulse_ids import PulseIdReader
 from beamloop.storage.hedge import abandon
 
 MOST_FRAMES_AN_EPOCH = 1 << 32  # An epoch with more spans a leap of the counter.
 STRETCHES_AT_ONCE = 2  # Of all tables. The edge nodes read one while this process counts the other.
+AWAIT_EPOCHS_S, ASK_STORE_EVERY_S = 3.0, 0.05
 SURVEYS_KEPT, SURVEY_KEPT_S = 4, 60.0
 
 SurveyKey = tuple[
@@ -40,7 +39,8 @@ class Shots:
         self.epoch_map = epoch_map.EpochMap()
         self._classifier = reader_for(cluster)
         self._classifier.geometries = self.epoch_map.geometries
-        self._log = LogClient(host, cluster.nodes("edge"))
+        self._run_ids = PulseIdReader(host)
+        self.later_values = LaterValueSaver(host, cluster, self._run_ids)
         # Few stretches are read at a time, and one map beside them, so that viewers of results do not wait.
         self._table_logs, self._table_turn = EdgeLogs(host, cluster), asyncio.Semaphore(STRETCHES_AT_ONCE)
         self._map_logs, self._map_turn = EdgeLogs(host, cluster), asyncio.Lock()
@@ -49,7 +49,7 @@ class Shots:
         ] = {}  # The last that was used is last.
 
     def close(self) -> None:
-        for it in self._log, self._table_logs, self._map_logs:
+        for it in self.later_values, self._table_logs, self._map_logs:
             it.close()
         for _, timer in self._surveys.values():
             timer.cancel()
@@ -58,6 +58,33 @@ class Shots:
         """Bring `epoch_map` up to date."""
         entries = await self.epoch_map.read_rest(self._store, [])
         self.epoch_map.apply(entries or await self._store.read(prefixes=[epoch_map.PREFIX]), None)
+
+    async def await_epochs(self) -> None:
+        """Waits until `epoch_map` has an epoch for every frame that was saved before this call.
+
+        An agent that keeps its watermark several seconds behind the beam, as slow readbacks make it, is not waited
+        for. Raises `Unreachable` if the watermark stands still while frames lie beyond it.
+        """
+        known, began = self.epoch_map, self._host.now()
+        newest, first = await self._table_logs.newest_saved(), None
+        while newest:
+            await self.read_epochs()
+            mark, waited_s = known.watermark, self._host.now() - began
+            if mark:
+                first = first or mark
+                # The detector has never counted these frames, so no epoch will have them.
+                are_uncounted = (
+                    mark.beat > first.beat + 1 and mark.lag_s < waited_s and mark.frame >= mark.captured
+                )
+                if (mark.run, mark.frame) > newest or are_uncounted:
+                    return
+            if waited_s > AWAIT_EPOCHS_S:
+                if mark and first and (mark.run, mark.frame) > (first.run, first.frame):
+                    return
+                raise Unreachable(
+                    "The answer would lack saved frames, since no agent is giving them their epoch."
+                )
+            await asyncio.sleep(ASK_STORE_EVERY_S)
 
     def so_far(self, number: int, result: Result | None) -> Epoch:
         """This epoch with the frames that are its own for good, and at the indexing version of its result."""
@@ -94,7 +121,9 @@ class Shots:
             if stretch.silent and may_lack[epoch.number] < 0:
                 self._table_logs.refuse_without(stretch.silent)
             columns = {name: (it.dtype.str, it.tobytes()) for name, it in stretch.columns.items()}
-            return FramePiece(epoch.number, epoch.run, epoch.tagging.labels, columns)
+            return FramePiece(
+                epoch.number, epoch.run, epoch.tagging.labels, columns, tuple(sorted(stretch.silent))
+            )
 
         try:
             for epoch, first, end in [it for it in spans if it[1] < it[2]] or spans[:1]:
@@ -111,7 +140,9 @@ class Shots:
     async def _read(self, epoch: Epoch, first_frame: int, end_frame: int) -> Stretch:
         async with self._table_turn:
             stretch = Stretch(epoch, first_frame, self._classifier, self._cluster.values)
-            await stretch.update(self._table_logs, min(first_frame + STRETCH_FRAMES, end_frame))
+            await stretch.update(
+                self._table_logs, self._run_ids, min(first_frame + STRETCH_FRAMES, end_frame)
+            )
         return stretch
 
     async def map(self, key: SurveyKey, epochs: Sequence[Epoch], bins: Sequence[str]) -> ShotMap:
@@ -121,43 +152,13 @@ class Shots:
                 raise InputError(f"No value is called {name!r}. A map can go by {', '.join(known)}.")
         async with self._map_turn:
             await (survey := self._survey(key)).update(self._map_logs, epochs)
-            return await self._host.offload(survey.map, parsed, self._host.now())
-
-    async def save(self, later: LaterValues) -> None:
-        """Returns once two edge nodes have synced them."""
-        records, members = self._records_of(later), self._host.membership.members
-        if members.known.stored_format < VALUES_FORMAT:
-            await self._log.holdings()
-        if members.known.stored_format < VALUES_FORMAT:
-            raise Unreachable(
-                "The edge nodes store no values yet. Restart them with [values] in their cluster file."
-            )
-        await self._log.save(records)
-
-    def _records_of(self, later: LaterValues) -> Records:
-        declared, columns = self._cluster.values, {}
-        if later.by == "frame" and later.run is None:
-            raise InputError("Frame numbers begin again with each run, so give the `run` too.")
-        if not later.keys:
-            raise InputError(f"Give at least one {later.by}.")
-        for name in (*later.values, *[later.by] * (later.by != "frame")):
-            if name not in declared:
-                raise InputError(f"{name!r} is not declared under [values] in the cluster file.")
-        for name, numbers in later.values.items():
-            if (of_type := declared[name]) == "int" and any(
-                it and (it % 1 or abs(it) >= 1 << 63) for it in numbers
-            ):
-                raise InputError(f'{name} is declared as "int", so its numbers must be whole.')
-            convert = int if of_type == "int" else float
-            filled = [MISSING[of_type] if it is None else convert(it) for it in numbers]
-            columns[name] = np.array(filled, STORED_TYPE[of_type])
-        unix_ns = max(round(self._host.unix_time() * 1e9), 1)
-        values = pack_values(later.keys, columns, later.by, unix_ns, later.run)
-        return Records(Kind.ROWS, 0, np.empty(0, ROW), np.empty(0, PEAK), values=values)
+            knobs = self._cluster.instrument.knobs
+            tolerances = [knobs[it].tolerance if it in knobs else 0.0 for it in names]
+            return await self._host.offload(survey.map, parsed, tolerances, self._host.now())
 
     def _survey(self, key: SurveyKey) -> Survey:
         """It is kept for a while after its last use."""
-        survey = self._forget(key) or Survey(key[0], self._classifier, self._cluster.values)
+        survey = self._forget(key) or Survey(key[0], self._classifier, self._cluster.values, self._run_ids)
         self._surveys[key] = survey, asyncio.get_running_loop().call_later(SURVEY_KEPT_S, self._forget, key)
         if len(self._surveys) > SURVEYS_KEPT:
             self._forget(next(iter(self._surveys)))

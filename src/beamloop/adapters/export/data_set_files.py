@@ -275,6 +275,7 @@ def _write_one(
     facts = {
         "sample": epochs[0].setting.get("sample"),
         "knobs": separating_knobs(epochs[0], instrument),
+        "tolerances": {name: knob.tolerance for name, knob in instrument.knobs.items()},
         "epochs": [epoch.number for epoch in exported],
         "hits": counts,
         "polarisation": polarisation,

@@ -36,6 +36,7 @@ from beamloop.model.records import (
 from beamloop.science.pixels import pixels_in
 from beamloop.science.reduction.photons import Array
 from beamloop.shots.joining import ALL_LATER_VALUES, Columns, PulseIds, RunValues, locate_later_values
+from beamloop.shots.pulse_ids import PulseIdReader
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -139,6 +140,7 @@ class Source:
         )
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
         self._ranges = RangeReader(self._host, self._nodes, patient=True, partial=True)
+        self._run_ids = PulseIdReader(self._host)
         self._asked_all_at = -math.inf
         self._has_later_values: bool | None = None
         # The edge nodes that were ever silent. Even one may hide a batch, if its partner's disk is old or empty.
@@ -249,6 +251,9 @@ class Source:
         pulse_ids = values.pulse_ids(every)
         held = await self.locate_later_values(part, pulse_ids)
         later_values = await self._ranges.read(held, lambda lot: values.add(lot.records))
+        bursts = (
+            (await self._run_ids.of(part.epoch.run, self._ranges)).bursts if values.go_by_pulse_id() else None
+        )
         self._note_gaps()
         valued = np.union1d(frames["row"]["frame"], numbers)
         places = np.searchsorted(every, valued)
@@ -265,7 +270,7 @@ class Source:
             frames.compress(alone),
             winners.spares,
             valued,
-            {name: column[places] for name, column in values.of(every, self.cluster.values).items()},
+            {name: column[places] for name, column in values.of(every, self.cluster.values, bursts).items()},
             later_values,
             pulse_ids,
         )

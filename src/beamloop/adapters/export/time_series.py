@@ -18,6 +18,7 @@ import numpy as np
 
 from beamloop.adapters.export.cxi import CRYSTALS, OURS, REFLECTIONS, VALUES
 from beamloop.adapters.files.hdf5_file import opened
+from beamloop.config.instrument import KnobConfig, same_position, same_reading, usual_kind
 from beamloop.errors import InputError
 from beamloop.model.quality import Difference, Quality
 from beamloop.model.records import Table
@@ -34,6 +35,7 @@ from beamloop.verdicts.shift.comparability import cell_name
 DARK, NO_DARK, TAG = "dark", "none", "tag"
 MOST_GROUPS = 250  # A merge numbers them with a byte.
 _CRYSTALS_AT_ONCE = 2000
+_CLEAR_SIGMAS = 5
 
 
 class Grouping(NamedTuple):
@@ -64,6 +66,10 @@ class _Facts(msgspec.Struct):
     sample: float | str | None
     knobs: dict[str, float | str]
     polarisation: float = 1.0
+    tolerances: dict[str, float] = {}  # Of all knobs. An export of release 0.7.0 has none.
+
+    def tolerance(self, name: str) -> float:
+        return self.tolerances.get(name, KnobConfig().tolerance if name in self.knobs else 0.0)
 
 
 @dataclass
@@ -92,11 +98,18 @@ def merge_groups(
 ) -> Merged:
     """Raises `InputError` if the data sets do not belong together, or nothing lies in any group."""
     dark_name = grouping.dark.partition("=")[0] if "=" in grouping.dark else TAG
-    cell, polarisation = _in_common(data_sets, {grouping.by, dark_name})
+    facts, wanted = {it: _facts_of(it) for it in data_sets}, {grouping.by, dark_name, TAG}
+    stage = _stage_of(facts, grouping.by, dark_name)
+    cell, last = _in_common(facts, wanted | {*stage}), facts[data_sets[-1]]
     progress("Reading the lists of hits")
-    files = [_file(*it, {grouping.by, dark_name, TAG}) for it in _events_in(data_sets).items()]
+    files = [
+        _file(path, events, wanted | {*stage}, facts[folder].knobs)
+        for path, (folder, events) in _events_in(data_sets).items()
+    ]
     fields = {name: np.concatenate([it.fields[name] for it in files]) for name in files[0].fields}
-    numbers, names, edges = _groups_of(fields, grouping, dark_name)
+    numbers, names, edges = _groups_of(fields, grouping, dark_name, last)
+    for name in stage:
+        _require_following(fields[grouping.by][numbers > 0], fields[name][numbers > 0], grouping.by, name)
     by_file = np.split(numbers, np.cumsum([len(it.places) for it in files])[:-1])
 
     def crystals(chosen: Table) -> Iterator[Intensities]:
@@ -114,7 +127,7 @@ def merge_groups(
         np.flatnonzero(placed)[SeedChoice(fields["run"][placed], fields["frame"][placed], reaches).places]
     ] = True
     merge, done = (
-        Merge(reference_from(Intensities.joined(crystals(seed)), cell, space_group, polarisation)),
+        Merge(reference_from(Intensities.joined(crystals(seed)), cell, space_group, last.polarisation)),
         0,
     )
     for intensities in crystals(placed):
@@ -134,7 +147,7 @@ def merge_groups(
 
 
 def _groups_of(
-    fields: dict[str, Table], grouping: Grouping, dark_name: str
+    fields: dict[str, Table], grouping: Grouping, dark_name: str, facts: _Facts
 ) -> tuple[Table, list[str], list[tuple[float, float] | None]]:
     """Each crystal's group or -1, and the groups' names and edges. Group 0 is the dark, and may be empty."""
     tags, values = fields[TAG], fields[grouping.by]
@@ -145,7 +158,7 @@ def _groups_of(
         raise InputError(
             f"Say which of the tags {', '.join(known)} is dark, as in --dark {known[0]}, or --dark none."
         )
-    is_dark = _are_dark(fields[dark_name], grouping.dark)
+    is_dark = _are_dark(fields[dark_name], grouping.dark, facts.tolerance(dark_name))
     # A crystal of which nobody knows whether it is dark is in no group.
     is_lit = ~is_dark & (np.isin(tags, grouping.tags) if grouping.tags else tags != UNTAGGED)
     if dark_name != TAG and fields[dark_name].dtype.kind == "f":
@@ -158,9 +171,9 @@ def _groups_of(
         words = [re.sub(r"[^A-Za-z0-9_.+-]", "_", it)[:60] for it in labels.tolist()]
     else:
         is_lit &= np.isfinite(values)
-        bins = parse_bins(grouping.bins)
-        bins = bins_over(values[is_lit], bins) if isinstance(bins, int) else bins
-        places, edges = bins.places(values), [*pairwise(bins.edges.tolist())]
+        bins, tolerance = parse_bins(grouping.bins), facts.tolerance(grouping.by)
+        bins = bins_over(values[is_lit], bins, tolerance) if isinstance(bins, int) else bins
+        places, edges = bins.places(values, tolerance), [*pairwise(bins.edges.tolist())]
         words = next(
             its
             for digits in range(6, 18)
@@ -178,7 +191,7 @@ def _groups_of(
     return numbers, [DARK, *(f"{grouping.by}_{it}" for it in words)], [None, *edges]
 
 
-def _are_dark(column: Table, dark: str) -> Table:
+def _are_dark(column: Table, dark: str, tolerance: float) -> Table:
     if dark in ("", NO_DARK):
         return np.zeros(len(column), bool)
     wanted: str | float = dark.rpartition("=")[2]
@@ -187,34 +200,68 @@ def _are_dark(column: Table, dark: str) -> Table:
             wanted = float(wanted)
         except ValueError:
             raise InputError(f"--dark {dark} must end in a number.") from None
-    if not (are_dark := np.asarray(column == wanted)).any():
+    is_text = isinstance(wanted, str)
+    are_dark: Table = column == wanted if is_text else same_reading(column, wanted, tolerance)
+    if not are_dark.any():
         raise InputError(f"No crystal fits --dark {dark}. Give a tag, or NAME=NUMBER for a value or a knob.")
     return are_dark
 
 
-def _in_common(data_sets: Sequence[Path], may_differ: set[str]) -> tuple[Cell, float]:
-    """Their cell and the beam's polarisation."""
-    found = []
-    for folder in data_sets:
-        try:
-            facts = msgspec.json.decode((folder / "data_set.json").read_bytes(), type=_Facts)
-        except (OSError, msgspec.DecodeError):
-            raise InputError(
-                f"{folder} is no data set. Give folders such as export/data_sets/0008_lysozyme."
-            ) from None
+def _facts_of(folder: Path) -> _Facts:
+    try:
+        return msgspec.json.decode((folder / "data_set.json").read_bytes(), type=_Facts)
+    except (OSError, msgspec.DecodeError):
+        raise InputError(
+            f"{folder} is no data set. Give folders such as export/data_sets/0008_lysozyme."
+        ) from None
+
+
+def _differing(one: _Facts, other: _Facts) -> set[str]:
+    """The knobs that differ beyond their tolerance."""
+    return one.knobs.keys() ^ other.knobs.keys() | {
+        name
+        for name in one.knobs.keys() & other.knobs.keys()
+        if not same_position(one.knobs[name], other.knobs[name], one.tolerance(name))
+    }
+
+
+def _stage_of(facts: dict[Path, _Facts], by: str, dark_name: str) -> list[str]:
+    """The stepped delay stage, if there is one and the groups go by the delay that was measured for each shot."""
+    first, *others = facts.values()
+    stepped = {name for it in others for name in _differing(first, it) if usual_kind(name) == "timing"}
+    is_measured_delay = by not in first.knobs and usual_kind(by) == "timing"
+    return [*stepped - {dark_name}] if is_measured_delay and len(stepped) == 1 else []
+
+
+def _require_following(delays: Table, steps: Table, by: str, stage: str) -> None:
+    """A timing tool may measure only the jitter about the stage's position. Its bins would pool all steps."""
+    ends = [delays[steps == it] for it in (min(steps), max(steps))]
+    error = math.sqrt(sum(it.var() / len(it) for it in ends))
+    if min(steps) != max(steps) and not abs(ends[0].mean() - ends[1].mean()) > _CLEAR_SIGMAS * error:
+        raise InputError(
+            f"These data sets differ in their {stage}, and {by} does not follow it. Merge them by {stage}, or give "
+            f"each shot its whole delay as {by}."
+        )
+
+
+def _in_common(facts: dict[Path, _Facts], may_differ: set[str]) -> Cell:
+    """Their cell."""
+    (first_folder, first), cells = next(iter(facts.items())), list[Cell]()
+    for folder, its in facts.items():
         if not (folder / "sample.cell").exists():
             raise InputError(f"{folder} has no cell or no hits, so nothing of it can be merged.")
-        cell = read_cell(folder / "sample.cell")
-        found.append({"sample": facts.sample, "cell": cell_name(cell.text()), **facts.knobs})
-        for name in (found[0].keys() | found[-1].keys()) - may_differ:
-            if found[0].get(name) != found[-1].get(name):
-                raise InputError(f"{data_sets[0]} and {folder} differ in their {name}. Merge them apart.")
-    return cell, facts.polarisation
+        cells.append(read_cell(folder / "sample.cell"))
+        names = _differing(first, its)
+        names |= {"sample"} if its.sample != first.sample else set()
+        names |= {"cell"} if cell_name(cells[-1].text()) != cell_name(cells[0].text()) else set()
+        if names := names - may_differ:
+            raise InputError(f"{first_folder} and {folder} differ in their {min(names)}. Merge them apart.")
+    return cells[-1]
 
 
-def _events_in(data_sets: Sequence[Path]) -> dict[Path, list[int]]:
-    """By CXI file. The lists leave out what screening or a person has."""
-    events, exports = defaultdict[Path, list[int]](list), {it.resolve().parents[1] for it in data_sets}
+def _events_in(data_sets: Sequence[Path]) -> dict[Path, tuple[Path, list[int]]]:
+    """By CXI file: its data set, and its events. The lists leave out what screening or a person has."""
+    events, exports = dict[Path, tuple[Path, list[int]]](), {it.resolve().parents[1] for it in data_sets}
     if len(exports) > 1:
         raise InputError(
             "These data sets are of different exports, which may hold the same crystals. Give one's."
@@ -229,13 +276,14 @@ def _events_in(data_sets: Sequence[Path]) -> dict[Path, list[int]]:
         except (OSError, ValueError):
             raise InputError(f"Cannot read {folder / 'hits.lst'}. Export again.") from None
         for name, its in names.items():
-            events[(folder / name).resolve()] += its
+            events.setdefault((folder / name).resolve(), (folder, []))[1].extend(its)
     if not events:
         raise InputError("These data sets list no hits.")
     return events
 
 
-def _file(path: Path, events: list[int], names: set[str]) -> _File:
+def _file(path: Path, events: list[int], names: set[str], knobs: dict[str, float | str]) -> _File:
+    """`knobs` are its data set's. They stand for the readings of all its epochs."""
     with opened(path) as file:
         if CRYSTALS not in file:
             raise InputError(
@@ -247,15 +295,15 @@ def _file(path: Path, events: list[int], names: set[str]) -> _File:
         )
         owners = np.searchsorted(frames, crystals["frame"])
         places = np.flatnonzero(np.isin(owners, events) & (crystals["n_reflections"] > 0))
-        fields = {name: _field(file, name, len(frames))[owners[places]] for name in names}
+        fields = {name: _field(file, name, len(frames), knobs)[owners[places]] for name in names}
     starts = np.append(0, np.cumsum(crystals["n_reflections"], dtype=np.int64))
     return _File(path, starts, places, fields | {name: crystals[name][places] for name in ("run", "frame")})
 
 
-def _field(file: Any, name: str, n_events: int) -> Table:
+def _field(file: Any, name: str, n_events: int, knobs: dict[str, float | str]) -> Table:
     """A value, a field of the frames or a knob, for each event: floats with NaN for none, or texts."""
     if (dataset := file.get(f"{VALUES}/{name}") or file.get(f"{OURS}/{name}")) and dataset.shape == (
         n_events,
     ):
         return np.asarray(dataset[()].astype(str)) if dataset.dtype.kind == "S" else as_floats(dataset[()])
-    return np.full(n_events, file[OURS].attrs.get(name, "" if name == TAG else math.nan))
+    return np.full(n_events, knobs.get(name, file[OURS].attrs.get(name, "" if name == TAG else math.nan)))

@@ -2,6 +2,7 @@
 
 import math
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -11,13 +12,15 @@ import msgspec
 
 from beamloop.api.client.quality_client import through_takeover
 from beamloop.api.client.transport import Answer, Transport, decoded, refusal
-from beamloop.errors import InputError
-from beamloop.model.shot_documents import FramePiece, ShotMap, ValuesSaved
+from beamloop.errors import InputError, Unreachable
+from beamloop.model.shot_documents import MOST_KEYS_SHOWN, FramePiece, ShotMap, TableEnd, ValuesSaved
 
 if TYPE_CHECKING:
     import numpy.typing as npt
 
 _NUMBERS_A_REQUEST = 2400  # A request may have 64 KiB, and a number takes at most 25 bytes.
+
+_EXACT_AS_FLOAT = 1 << 53
 
 Epochs = int | range | None
 
@@ -39,12 +42,16 @@ class ShotCalls:
     ) -> "dict[str, npt.NDArray[Any]]":
         """Every saved frame, blanks included, as columns that `pandas.DataFrame` takes.
 
-        A missing value is NaN, or masked in a column of integers.
+        A missing value is NaN, or masked in a column of integers. It warns while an edge node is silent.
         """
-        answer = self._request(_path("frames", epochs, first_frame=first_frame, end_frame=end_frame))
-        if answer.status != 200:
-            raise refusal(answer)
-        return _table_of(list(_pieces_in(memoryview(answer.body))))
+        path = _path("frames", epochs, first_frame=first_frame, end_frame=end_frame)
+        pieces = through_takeover(lambda: list(_pieces_in(self._transport.request(path))), math.inf)
+        if silent := sorted({name for it in pieces for name in it.silent}):
+            words = (
+                f"The table lacks any frames and values that only the silent nodes {', '.join(silent)} hold."
+            )
+            warnings.warn(words, stacklevel=2)
+        return _table_of(pieces)
 
     def map(
         self, x: str, y: str = "", epochs: Epochs = None, *, x_bins: str | int = 200, y_bins: str | int = 200
@@ -63,7 +70,8 @@ class ShotCalls:
         """Save values that did not come with their frames, before or after those. It is safe to repeat.
 
         `values` are columns of one length, such as a DataFrame's. One of them says which shots they belong to:
-        `frame`, which needs the `run`, or else `pulse_id`. None and NaN leave a value as it is.
+        `frame`, which needs the `run`, or else `pulse_id`. None and NaN leave a value as it is, and of two lines for
+        one shot the later counts. It warns if it cannot be known which shot a pulse id means.
         """
         columns = {name: _listed(values[name]) for name in values}
         if (by := "frame" if "frame" in columns else "pulse_id") not in columns:
@@ -73,16 +81,32 @@ class ShotCalls:
         keys, step = columns.pop(by), _NUMBERS_A_REQUEST // (len(columns) + 1)
         if any(len(it) != len(keys) for it in columns.values()):
             raise InputError(f"Every column must have {len(keys):,} numbers, as `{by}` has.")
-        for first in range(0, len(keys), step):
+        if not keys:
+            return
+        call, n_shown = {"by": by, "run": None if run is None else int(run)}, min(len(keys), MOST_KEYS_SHOWN)
+        shown = [keys[(len(keys) - 1) * it // max(n_shown - 1, 1)] for it in range(n_shown)]
+        answer = self._request("/api/v1/values/turn", _encoded(call | {"keys": shown}))
+        if answer.status not in (200, 404, 405):  # An API process of release 0.7.0 gives no turns.
+            raise refusal(answer)
+        turn, unclear = answer.body if answer.status == 200 else b"", 0
+        for part, first in enumerate(range(0, len(keys), step)):
             some = {name: it[first : first + step] for name, it in columns.items()}
-            body = {"by": by, "keys": keys[first : first + step], "values": some}
-            try:
-                encoded = msgspec.json.encode(
-                    body | {"run": None if run is None else int(run)}, enc_hook=_plain
-                )
-            except TypeError as error:
-                raise InputError(f"Values must be numbers. {error}") from None
-            decoded(self._request("/api/v1/values", encoded), ValuesSaved)
+            body = _encoded(call | {"keys": keys[first : first + step], "values": some})
+            path = f"/api/v1/values?{urlencode({'turn': turn, 'part': part})}"
+            unclear += decoded(self._request(path, body), ValuesSaved).unclear
+        if unclear:
+            warnings.warn(
+                f"{unclear:,} of these pulse ids may belong to several shots, whose values are now missing. Give "
+                "those by `frame`, with the `run`.",
+                stacklevel=2,
+            )
+
+
+def _encoded(body: object) -> bytes:
+    try:
+        return msgspec.json.encode(body, enc_hook=_plain)
+    except TypeError as error:
+        raise InputError(f"Values must be numbers. {error}") from None
 
 
 def _listed(column: Any) -> list[Any]:
@@ -110,9 +134,14 @@ def _path(route: str, epochs: Epochs, **query: object) -> str:
     return f"/api/v1/{route}?{urlencode({key: it for key, it in query.items() if it is not None})}"
 
 
-def _pieces_in(body: memoryview) -> Iterator[FramePiece]:
+def _pieces_in(answer: Answer) -> Iterator[FramePiece]:
+    if answer.status != 200:
+        raise refusal(answer)
+    body = memoryview(answer.body)
     while body:
         end = 4 + int.from_bytes(body[:4], "little")
+        if error := msgspec.msgpack.decode(body[4:end], type=TableEnd).error:
+            raise Unreachable(error)
         yield msgspec.msgpack.decode(body[4:end], type=FramePiece)
         body = body[end:]
 
@@ -139,7 +168,10 @@ def _table_of(pieces: list[FramePiece]) -> "dict[str, npt.NDArray[Any]]":
         table[name] = column = np.concatenate(columns)
         if any(it.dtype == np.int64 and (it == MISSING_INT).any() for it in columns):
             gaps = column == MISSING_INT
-            table[name] = (
-                np.where(gaps, np.nan, column) if column.dtype.kind == "f" else np.ma.array(column, mask=gaps)
-            )
+            if column.dtype.kind == "f":
+                table[name] = np.where(gaps, np.nan, column)
+            else:
+                # pandas makes floats of masked integers, unless they are Python's own.
+                is_large = (abs(column[~gaps]) > _EXACT_AS_FLOAT).any()
+                table[name] = np.ma.array(column.astype(object) if is_large else column, mask=gaps)
     return table

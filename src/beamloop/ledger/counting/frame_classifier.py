@@ -62,9 +62,15 @@ class FrameClassifier:
         geometry: Geometry | Callable[[], Geometry],
         cell: str | Callable[[], str],
         detector: DetectorConfig,
+        *,
+        has_jet: bool = True,
     ) -> None:
+        """Without a jet, as on a chip, a frame without solvent is an empty well, and counts like any other blank."""
+        self._has_jet = has_jet
         self.geometries: Mapping[str, str] = {}  # To be set to those of the epoch map.
-        self.meaning = xxhash.xxh3_64_hexdigest(f"{VERSION} {detector.rate_hz}".encode())
+        self.meaning = xxhash.xxh3_64_hexdigest(
+            f"{VERSION} {detector.rate_hz}{'' if has_jet else ' chip'}".encode()
+        )
         self._file_geometry: Callable[[], Geometry] = (
             cache(geometry) if callable(geometry) else lambda: geometry
         )
@@ -149,6 +155,8 @@ class FrameClassifier:
         no_beam = rows["monitor"] <= 0
         # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
         findings[no_beam] &= Finding.NOT_A_CRYSTAL.value
+        if not self._has_jet:
+            findings -= findings & Finding.NO_JET.value
         stored_hit = (rows["flags"] & RowFlag.HIT.value) != 0
         no_jet = (findings & Finding.NO_JET.value) != 0
         other = (rows["reduction"] != epoch.reduction) | self._miscounted(rows, opened)
@@ -186,4 +194,5 @@ def reader_for(
         geometry or (lambda: geometry_for(cluster)),
         cell or file_cell,
         cluster.detector,
+        has_jet=cluster.instrument.delivery == "jet",
     )

@@ -1,0 +1,165 @@
+"""Saves values that come apart from their frames.
+
+A call first takes a *turn*, and then sends its values with it. A turn is saved on the edge nodes before it is given
+out, and lies above every turn that was saved before. So a call that begins after another has the higher turn, whatever
+the clocks say, and a request that is repeated or held up keeps its place.
+"""
+
+import asyncio
+import math
+from functools import partial
+
+import numpy as np
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.members import VALUES_FORMAT
+from beamloop.errors import InputError
+from beamloop.model.records import PEAK, ROW, Kind, Records, Table
+from beamloop.model.shot_documents import (
+    MOST_KEYS_SHOWN,
+    MOST_PARTS,
+    LaterValues,
+    Moment,
+    Turn,
+    ValuesCall,
+    ValuesSaved,
+)
+from beamloop.model.value_names import PULSE_ID
+from beamloop.model.values import MISSING, MISSING_INT, STORED_TYPE, index_run, pack_values, sheets_in
+from beamloop.net.host import Host
+from beamloop.shots.edge_logs import EdgeLogs
+from beamloop.shots.joining import Columns, are_missing
+from beamloop.shots.pulse_ids import PulseIdReader, RunIds
+from beamloop.storage.batch import Lot
+from beamloop.storage.client import LogClient
+from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.protocol import AskRange
+
+REACH_S = 10.0  # How far from the newest frame a repeated pulse id is looked for.
+STOPPED_AFTER_S = 3.0
+TURNS_RUN = 1 << 31  # Turns are stored as frame numbers of this run, which no detector has.
+_TURNS_DRAWN = 16  # Calls that begin at once draw one of so many, so that they seldom tie.
+
+
+class LaterValueSaver:
+    def __init__(self, host: Host, cluster: Cluster, pulse_ids: PulseIdReader) -> None:
+        self._host, self._cluster, self._pulse_ids = host, cluster, pulse_ids
+        self._log, self._logs = LogClient(host, cluster.nodes("edge")), EdgeLogs(host, cluster)
+        self._highest = 0  # Of the turns that this process has seen.
+        self._newest: tuple[int, int] | None = None
+        self._asked_at = self._newest_came_after = -math.inf
+
+    def close(self) -> None:
+        self._log.close()
+        self._logs.close()
+
+    async def take_turn(self, call: ValuesCall) -> Turn:
+        """Raises `InputError` if the call can reach no frame."""
+        self._require_keys(call)
+        run, moment = await self._place(call) if call.by == PULSE_ID else (call.run, None)
+        # The clock decides no order. It shortens the search, and release 0.7.0 stored its reading as the turn.
+        self._highest = max(self._highest, round(self._host.unix_time() * 1e9) // MOST_PARTS)
+        await self._logs.ask(self._read_turns)
+        self._highest = number = self._highest + 1 + self._host.random.randrange(_TURNS_DRAWN)
+        await self._save(pack_values([number], {"taken": 1}, "frame", 1, TURNS_RUN))
+        return Turn(number, run, moment)
+
+    async def save(self, later: LaterValues, turn: Turn, part: int = 0) -> ValuesSaved:
+        """Returns once two edge nodes have synced them."""
+        keys, columns = self.checked(later)
+        run = turn.run if later.run is None else later.run
+        await self._save(
+            pack_values(keys, columns, later.by, turn.number * MOST_PARTS + part, run, turn.moment)
+        )
+        if later.by != PULSE_ID or not turn.moment:
+            return ValuesSaved(len(later.keys))
+        bursts = (await self._ids_of(turn.moment.run)).bursts
+        return ValuesSaved(len(later.keys), bursts.count_unclear(keys, turn.moment) if bursts else 0)
+
+    def checked(self, later: LaterValues) -> tuple[Table, Columns]:
+        """Each key once, with the last number that is listed for it. Raises `InputError` if they do not fit."""
+        self._require_keys(later)
+        (keys, places), columns = np.unique(later.keys, return_inverse=True), {}
+        for name, numbers in later.values.items():
+            self._require_declared(name)
+            if (of_type := self._cluster.values[name]) == "int" and any(
+                it and (it % 1 or abs(it) >= 1 << 63) for it in numbers
+            ):
+                raise InputError(f'{name} is declared as "int", so its numbers must be whole.')
+            if len(numbers) != len(places):
+                raise InputError(
+                    f"The value {name} must have {len(places):,} numbers, one for each {later.by}."
+                )
+            convert = int if of_type == "int" else float
+            filled = [MISSING[of_type] if it is None else convert(it) for it in numbers]
+            given = np.array([*filled, MISSING[of_type]], STORED_TYPE[of_type])
+            lines = np.flatnonzero(~are_missing(given))
+            np.maximum.at(last := np.full(len(keys), -1), places[lines], lines)
+            columns[name] = given[last]
+        return keys, columns
+
+    def _require_keys(self, call: ValuesCall | LaterValues) -> None:
+        if call.by == "frame" and call.run is None:
+            raise InputError("Frame numbers begin again with each run, so give the `run` too.")
+        if not call.keys:
+            raise InputError(f"Give at least one {call.by}.")
+        if call.by != "frame":
+            self._require_declared(call.by)
+
+    def _require_declared(self, name: str) -> None:
+        if name not in self._cluster.values:
+            raise InputError(f"{name!r} is not declared under [values] in the cluster file.")
+
+    async def _place(self, call: ValuesCall) -> tuple[int | None, Moment | None]:
+        """The run that a call by pulse id means, if that is known, and how far that run or the newest has come."""
+        newest_run = await self._newest_run()
+        ids, keys = await self._ids_of(newest_run if call.run is None else call.run), np.array(call.keys)
+        frame, reach = ids.last_frame or 0, round(REACH_S * self._cluster.detector.rate_hz)
+        moment = Moment(ids.run, frame, reach, False)
+        if ids.bursts and ids.bursts.come_round:
+            is_recent = (
+                ids.bursts.are_near(keys, moment) and ids.run == newest_run and await self._frames_come()
+            )
+            moment = Moment(ids.run, frame, reach * is_recent, is_recent)
+        if call.run is not None:
+            if call.run < newest_run and not await self._host.offload(lambda: ids.have(keys).any()):
+                raise InputError(
+                    f"Run {call.run} has ended, and none of its frames has any of these pulse ids."
+                )
+            return call.run, moment
+        # Ids that have only just passed are those of the newest run, even if an earlier run had them too.
+        have_passed = len(keys) < MOST_KEYS_SHOWN and ids.have(keys, frame - reach).all()
+        return ids.run if have_passed or moment.is_recent else None, moment
+
+    async def _newest_run(self) -> int:
+        asked_at, newest = self._host.now(), await self._logs.newest_saved()
+        if newest != self._newest:
+            self._newest, self._newest_came_after = newest, self._asked_at
+        self._asked_at = max(self._asked_at, asked_at)
+        return newest[0] if newest else 0
+
+    async def _frames_come(self) -> bool:
+        """Once the beam has stopped, its last shots are no more likely to be meant than any others."""
+        began = self._host.now()
+        while self._newest_came_after < began - STOPPED_AFTER_S:
+            if self._host.now() > began + STOPPED_AFTER_S / 2:
+                return False
+            await asyncio.sleep(STOPPED_AFTER_S / 20)
+            await self._newest_run()
+        return True
+
+    async def _ids_of(self, run: int) -> RunIds:
+        return await self._logs.ask(partial(self._pulse_ids.of, run))
+
+    async def _read_turns(self, ranges: RangeReader) -> None:
+        def take(lot: Lot) -> None:
+            for heading, lines in sheets_in(lot.records.values):
+                if heading.run == TURNS_RUN:
+                    self._highest = max(self._highest, int(lines["frame"].max()))
+
+        higher = AskRange(index_run("frame", TURNS_RUN), self._highest + 1, -1 - MISSING_INT)
+        await ranges.read(await ranges.locate(higher), take)
+
+    async def _save(self, values: bytes) -> None:
+        self._host.membership.members.raise_format(VALUES_FORMAT)
+        await self._log.save(Records(Kind.ROWS, 0, np.empty(0, ROW), np.empty(0, PEAK), values=values))
