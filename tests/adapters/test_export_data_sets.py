@@ -121,6 +121,18 @@ def test_an_earlier_data_set_gets_the_space_group_of_its_samples_newest_cell_fil
     assert "symmetry=4" in (first / "crystfel.sh").read_text().splitlines()
 
 
+@pytest.mark.parametrize("group", ["P4(3)2(1)2", "C 1 2 1", "4"])
+def test_a_stored_space_group_that_cannot_be_used_stops_no_data_set(exported, tmp_path, group):
+    folder, wrong = (
+        shutil.copytree(exported.folder, tmp_path / "out"),
+        CELL.text().replace("P 43 21 2", group),
+    )
+    epochs = [*EPOCHS[:4], replace(EPOCHS[4], cell=wrong)]
+    written = write_data_sets(folder, epochs, exported.cluster.instrument, None)
+    assert len(written) == len(exported.data_sets)
+    assert "symmetry=''" in (written[0] / "crystfel.sh").read_text().splitlines()
+
+
 def test_a_data_set_is_named_by_its_delay_unless_an_earlier_release_has_named_it(exported, tmp_path):
     folder = shutil.copytree(exported.folder, tmp_path / "out")
     epochs = [*EPOCHS[:4], replace(EPOCHS[4], setting={"sample": "a", "pump_delay_ps": 0.25})]

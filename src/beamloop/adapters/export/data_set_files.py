@@ -28,6 +28,7 @@ from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.exclusions import Exclusion, spans_by_epoch
 from beamloop.science.cell import Cell, parse_cell, read_cell
+from beamloop.science.completeness.reflections import with_usable_group
 from beamloop.science.geometry import parse_geometry
 
 FOLDER = "data_sets"
@@ -240,6 +241,7 @@ def _write_one(
     cell = None
     if cell_path.exists():  # An epoch of an earlier release may store none, and have the cluster file's.
         cell = parse_cell(newest.cell) if newest.has_cell and newest.cell else read_cell(cell_path)
+        cell = with_usable_group(cell)
     lines, stems, masters = (
         defaultdict[str, list[str]](list),
         dict[str, str](),
