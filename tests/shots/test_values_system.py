@@ -43,6 +43,7 @@ def rig(tmp_path_factory):
         rig.send(frames[again], {name: it[again] for name, it in WITH_FRAMES.items()}, block=7)
         rig.client.add_values(late)
         rig.start("edge0")
+        rig.call(rig.supervisor.wait_ready())
         rig.result = rig.settled()
         yield rig
 
