@@ -166,7 +166,7 @@ def _held_in(folder: Path) -> _Held:
 
 async def _export_other_pasts(snapshot: Snapshot, folder: Path, asked: _Asked) -> dict[Path, int]:
     """Each gets a folder of its own, since its epochs' numbers are today's too."""
-    if asked.numbers or not snapshot.was_restarted:
+    if asked.numbers or not snapshot.may_have_other_pasts:
         return {}
     try:
         pasts = await other_pasts(snapshot, 0.0 if asked.without else _CONTROL_LOG_PATIENCE_S)
