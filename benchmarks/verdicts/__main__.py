@@ -18,6 +18,7 @@ import numpy as np
 from beamloop.ledger.judging.hutch_sample import compile_kernels
 from beamloop.ledger.judging.verdict_state import warm_up
 from benchmarks.verdicts.cases import (
+    DIPS,
     HARD_TRUST,
     LONG_LAGS,
     ODD_SPEED,
@@ -45,6 +46,7 @@ SUITES = {
     "trust": TRUST,
     "odd-trust": ODD_TRUST,
     "odd-speed": ODD_SPEED,
+    "dips": DIPS,
     "shift-speed": SHIFT_SPEED,
     "shift-trust": SHIFT_TRUST,
     "hard-trust": HARD_TRUST,
@@ -73,7 +75,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
             cells[-1] += f" (late {' / '.join(late)})"
             if never := sum(map(math.isinf, times_s)):
                 cells[-1] += f" ({never} never)"
-            met &= case.name in {it.name for it in SIZES + LONG_LAGS + SHIFT_SPEED} or math.isfinite(
+            met &= case.name in {it.name for it in SIZES + DIPS + LONG_LAGS + SHIFT_SPEED} or math.isfinite(
                 judged if case.start.longest_s else p99
             )
             if case.targets_s and metric != "index_rate":
@@ -82,7 +84,9 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
     remade = np.mean([change.remade for change in changes])
     row = f"{', '.join(cells)}; wrong {wrong:.1%} of {len(changes)}; made again {remade:.1%}"
     row += f"; called after 'waiting will not help' {np.mean([it.called_anyway for it in changes]):.1%}"
-    return row, met and wrong <= ALLOWED_SHARE and remade <= REMADE_SHARE
+    missed = np.mean(["yield_" in change.change_uncovered for change in changes])
+    row += f"; limits of the change in yield missed {missed:.1%}"
+    return row, met and max(wrong, missed) <= ALLOWED_SHARE and remade <= REMADE_SHARE
 
 
 def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:

@@ -363,6 +363,34 @@ ODD_SPEED = [
     ),
 ]
 
+# Sharp upsets within the default wait, which every move makes: with a twofold change behind them, and without.
+_DIPS = {
+    "a dip to a quarter for 1 s": (-1.39, "holds", 1.0),
+    "a dip to a fifth for 2.8 s": (-1.54, "holds", 2.8),
+    "a threefold burst for 1.5 s": (1.1, "holds", 1.5),
+    "two dips within 3 s": (-1.2, "twice", 3.0),
+    "a dip from 0.6 to 2.5 s": (-0.92, "lags", 2.5),
+}
+
+
+def behind(upset: float, step: Step, setting: Setting, random: np.random.Generator) -> Setting:
+    """The shift's first stay follows no move, so it has no upset."""
+    return replace(step(setting, random), upset=upset)
+
+
+DIPS = [
+    Case(
+        f"{name}, {kind}",
+        _jet(upset_shape=shape, upset_s=(seconds, seconds)),
+        partial(behind, upset, step),
+        hit_probs=(0.08, 0.15),
+        rate_hz=1000,
+        declared_s=None,
+    )
+    for name, (upset, shape, seconds) in _DIPS.items()
+    for kind, step in [("idle", no_effect), ("2 times", twofold_hits)]
+]
+
 # Whole shifts with nothing declared.
 _SHIFT = {"changes_a_run": 50, "declared_s": None}
 _EXTRUDER = {"rate_hz": 300, "hit_probs": (0.1, 0.3), **_SHIFT}

@@ -35,6 +35,7 @@ def all_cases(traces: list[Path]) -> list[Case]:
         *cases.ODD_TRUST,
         *cases.SHIFT_TRUST,
         *cases.HARD_TRUST,
+        *(case for case in cases.DIPS if case.name.endswith("idle")),
         *(case for case in cases.LONG_LAGS if case.step is cases.no_effect),
         *cases.WITHOUT_CENTRE_TRUST,
     ]

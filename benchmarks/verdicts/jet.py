@@ -16,6 +16,7 @@ UPSET_SHAPES = {
     "decays": lambda t: np.exp(-t),
     "holds": lambda t: t < 1,
     "lags": lambda t: (t > 0.25) & (t < 1),
+    "twice": lambda t: (t < 0.3) | (t > 0.65) & (t < 1),
     "ramps": lambda t: np.maximum(1 - t, 0),
     "rings": lambda t: np.exp(-t) * np.cos(2.5 * t),
     "swells": lambda t: t * np.exp(1 - t),

@@ -28,6 +28,8 @@ class Change:
     )  # When each real change was first called rightly.
     wrong: set[str] = field(default_factory=set)  # Metrics that ever had a wrong verdict.
     uncovered: set[str] = field(default_factory=set)  # Metrics whose interval ever missed the truth.
+    # Metrics whose limits of the change ever missed the true one.
+    change_uncovered: set[str] = field(default_factory=set)
     withdrawn: set[str] = field(default_factory=set)  # Metrics whose right call was ever taken back.
     remade: bool = False  # One of those was made again.
     given_up: bool = False  # A verdict said that waiting would not help.
@@ -83,6 +85,7 @@ def play(
 def watch(shift: WatchedShift, change: Change) -> None:
     due = {metric: change.due(metric) for metric in METRICS}
     truths = _metrics(true_hit_rate(change.after), change.after)
+    before, after = (_metrics(true_hit_rate(it), it) for it in (change.before, change.after))
     reported: dict[int, float] = {}
     shift.watching = True
     for time_s, report in shift.run(change.after):
@@ -104,6 +107,9 @@ def watch(shift: WatchedShift, change: Change) -> None:
             elif call in ("better", "worse") or (call == "same" and due[metric]):
                 change.wrong.add(metric)
                 change.wrong_s = min(change.wrong_s, time_s)
+            limits = report.verdict.change.get(metric.rstrip("_"))
+            if limits and not limits.low <= after[metric] / before[metric] <= limits.high:
+                change.change_uncovered.add(metric)
             truth = truths[metric] * (shift.running_share(time_s) if metric in ("hit_rate", "yield_") else 1)
             if interval and not interval.low <= truth <= interval.high:
                 change.uncovered.add(metric)

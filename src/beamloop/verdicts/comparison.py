@@ -309,7 +309,8 @@ def _gap_errors(pair: Pair, *, along: bool) -> Mapping[str, Errors]:
     gap_s = unwatched_s if along else pair.gap_s
     walk_s, unseen = min(gap_s, LONGEST_WALK_S), _unseen_drift(gap_s)
     chance = after.chance_of_step(unwatched_s)
-    if not along and after.steps - len(pair.later.steps) > before.steps and pair.between.seconds > 1:
+    seen = after.steps + after.upset_steps - before.steps - before.upset_steps
+    if not along and seen > len(pair.later.steps) and pair.between.seconds > 1:
         chance = 1.0
     # No step is found that lies right beside a move.
     blind_s = unwatched_s + 2 * SHORTEST_PART_S * (pair.between.stays + 1)
@@ -331,7 +332,7 @@ def _step_errors(chance: float, blind_s: float, lessons: Lessons, fear: float) -
     alike = abs(abs(sizes) - abs(sizes)[:, None]) < 3 * math.sqrt(2 * SAME_STEP_VARIANCE)
     sizes = sizes[alike.sum(axis=1) > 1]  # One step is no habit.
     count = lessons.steps * len(sizes) / max(len(lessons.step_sizes), 1)
-    again = -math.expm1(-blind_s * count / (lessons.watched_s + SAME_STEP_PRIOR_S))
+    again = -math.expm1(-blind_s * count / (lessons.steps_watched_s + SAME_STEP_PRIOR_S))
     weights = np.r_[(1 - again) * np.array([1 - chance, chance]), np.full(len(sizes), again) / len(sizes)]
     variances = np.r_[0.0, STEP_VARIANCE, np.full(len(sizes), SAME_STEP_VARIANCE)]
     return Errors.of(weights, np.r_[weights[0], fear * weights[1:]], np.r_[0.0, 0.0, sizes], variances)

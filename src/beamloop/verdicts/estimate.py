@@ -223,9 +223,20 @@ def _is_likely(ratio: Estimate, low: float, high: float) -> bool:
 
 @kernel(nogil=False)
 def _radius(here: Floats, elsewhere: Floats, origin: float, odds: float) -> float:
+    """The error beyond the `origin` and beyond every mode that the evidence allows, from which on it is ruled out."""
+    radius = _edge(here, elsewhere, origin, here[np.argmax(here[:, 0]), 2], odds)
+    for row in np.argsort(-here[:, 1]):
+        centre, sharpness = here[row, 1], here[row, 2]
+        if centre > radius and _excess(centre, here, elsewhere, odds) < 0:
+            radius = _edge(here, elsewhere, centre, sharpness, odds)
+    return float(radius)
+
+
+@kernel(nogil=False)
+def _edge(here: Floats, elsewhere: Floats, origin: float, sharpness: float, odds: float) -> float:
     """The least error beyond the `origin` that is ruled out, to within about 0.5%."""
     # The ratio may dip again further out, so the search climbs from an error of a usual size.
-    inside = outside = origin + least_deviations(odds) / here[np.argmax(here[:, 0]), 2]
+    inside = outside = origin + least_deviations(odds) / sharpness
     short = over = _excess(outside, here, elsewhere, odds)
     while outside < _FURTHEST and over < 0:
         inside, short = outside, over

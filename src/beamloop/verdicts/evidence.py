@@ -32,7 +32,7 @@ from beamloop.verdicts.jet.upset import BRIEF_S, NO_UPSET, UpsetBound, upset_sha
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.risk import GAP_RISK
+from beamloop.verdicts.risk import FIRST_UPSET_RISK, GAP_RISK, UNSHOWN_STEPS
 from beamloop.verdicts.shams import with_shams
 from beamloop.verdicts.shift.knob_memory import PROMPT_S
 
@@ -155,9 +155,12 @@ def weigh(
     before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=may_upset, growth=growth)
     places = {step.place for step in steps if step.place < size}
 
+    # Until this slice the move may have done anything.
+    doubted = first + math.ceil((bound.reach_s + SHORTEST_PART_S) / slice_s) * (bound.seconds > 0)
+
     def learn(low: int, high: int) -> Noise:
         known = [place - low for place in places if low < place < high]
-        noise, found = whole.between(low, high).learn(before, profile, known)
+        noise, found = whole.between(low, high).learn(before, profile, known, doubted - low)
         places.update(place + low for place in found)
         return noise
 
@@ -174,10 +177,7 @@ def weigh(
     early_s = max(bound.reach_s + SHORTEST_PART_S, BURST_S)
     if (within := [cut for cut in cuts if cut * slice_s <= early_s]) or bound.seconds:
         last_s = max(within, default=0) * slice_s
-        steps_are_rare = earlier.chance_of_step(bound.reach_s, only_sure=True) < GAP_RISK
-        fitted = bound._replace(
-            jet_may_step=not (bound.is_known and steps_are_rare and last_s <= bound.reach_s + SHORTEST_PART_S)
-        )
+        fitted = bound._replace(jet_may_step=_may_be_the_jets(last_s, bound, earlier))
         if last_s > bound.reach_s:
             fitted = fitted._replace(seconds=last_s, is_known=True)
         part = stay.between(0, [*cuts, len(stay)][len(within)])
@@ -198,21 +198,24 @@ def weigh(
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
     if sizes and jumps and cuts[0] * slice_s < max(PROMPT_S, bound.wait_s):
         sizes[0] = 0.0
+    upset_steps = sum(step.place <= doubted for step in found)
     upset_end = min(first + round(start.upset_s / slice_s), end - 1)
     last = mean if is_open else whole.between(max(bounds[-2], upset_end), size).at_end(newest)
     lessons = Lessons(
-        earlier.jet.after(oldest.jet.beliefs, newest.jet.beliefs, mean.seconds),
-        newest.index_rate.beliefs.wander,
-        newest.resolution.beliefs.wander,
+        earlier.jet.after(oldest.jet.beliefs, newest.jet.taught, mean.seconds),
+        newest.index_rate.taught,
+        newest.resolution.taught,
         repeat,
         profile,
-        earlier.steps + len(found),
+        earlier.steps + len(found) - upset_steps,
         earlier.watched_s + mean.seconds,
         _log_values(last),
-        (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
+        (*earlier.step_sizes, *sizes[upset_steps:])[-KEPT_SIZES:],
         agreement,
         unreturned,
         earlier.shams,
+        upset_steps=earlier.upset_steps + upset_steps,
+        waited_s=earlier.waited_s + np.count_nonzero(hits.trials[:doubted]) * slice_s,
     )
     if not is_open:
         steady_from = max(upset_end, end - FIT_SLICES)
@@ -240,6 +243,17 @@ def weigh(
         wait_risk=bound.risk,
         quick=quick if bound.seconds and size * slice_s <= QUICK_S else None,
     )
+
+
+def _may_be_the_jets(step_s: float, bound: UpsetBound, earlier: Lessons) -> bool:
+    """Whether the last step this soon after a move may be the jet's own, and not an upset's end. 0: none was found."""
+    if step_s > bound.reach_s + SHORTEST_PART_S:
+        return True
+    if bound.is_known:
+        return earlier.chance_of_step(bound.reach_s, only_sure=True) >= GAP_RISK
+    # A guessed wait is too long to rule out the steps of a usual jet, which a young shift has not shown yet.
+    risk = GAP_RISK if earlier.upset_steps > earlier.steps else FIRST_UPSET_RISK
+    return not step_s or earlier.chance_of_step(step_s, unshown=UNSHOWN_STEPS) >= risk
 
 
 def _log_values(levels: Levels) -> dict[str, float]:

@@ -22,6 +22,8 @@ STEP_FEAR = 4.0
 UNSHOWN_STEPS = 0.6  # For that fear, a shift counts as having had this many more steps than it has shown.
 # What the jet did unwatched during a long move is drawn once, so a plain bound on it is valid too.
 GAP_RISK = 0.015
+# That a step of the jet is taken for the end of an upset, until the shift's moves have shown such ends.
+FIRST_UPSET_RISK = 0.0075
 # A jet may step in ways that it has not shown yet. Whatever the rate of its steps, the chance that none came in a time
 # T and one comes in a further time t is at most t / (e T). The quick statement has no wait in which to see more of the
 # jet. So it states a change that a step could explain only if the move took at most this share of T.

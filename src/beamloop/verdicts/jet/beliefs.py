@@ -31,6 +31,9 @@ RESTART_FEAR, LARGE_WANDER = 12.0, 0.14
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
 UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
+# Of an upset of no particular shape: for the stay's own verdict, and for what the stay teaches. The first is small,
+# since a jet that has turned rough looks the same at first. The second is large, since a wrong lesson lasts.
+SHAPELESS_WEIGHT, UNTAUGHT_WEIGHT = 0.005, 2.0
 # Of what earlier moves did and of what the newest did, in what the next is expected to do. They add up to less than 1,
 # so that a habit fades unless it is seen again.
 EARLIER_WEIGHT, NEWEST_WEIGHT = 0.35, 0.6
@@ -56,14 +59,14 @@ class Memory(NamedTuple):
         shares = self.upsets[: len(KIND_VARIANCES)] * (KIND_VARIANCES > 0)
         return np.asarray(shares / (1 - shares.sum()))
 
-    def after(self, at_start: "Beliefs", at_end: "Beliefs", seconds: float) -> "Memory":
-        """What the next epoch starts from, given the beliefs at both ends of one that lasted so long."""
+    def after(self, at_start: "Beliefs", wander: Floats, seconds: float) -> "Memory":
+        """What the next epoch starts from, given the beliefs `at_start` and the `wander` of one that lasted so long."""
         # A stay that is too short to tell teaches nothing.
         made = np.maximum(at_start.expected.sum(axis=1) - UPSET_WEIGHT, 0) * (KIND_VARIANCES > 0)
         upsets = EARLIER_WEIGHT * self.upsets + NEWEST_WEIGHT * np.pad(
             made, (0, len(self.upsets) - len(made))
         )
-        return Memory(at_end.wander, seconds, upsets)
+        return Memory(wander, seconds, upsets)
 
 
 class Beliefs(NamedTuple):

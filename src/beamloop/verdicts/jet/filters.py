@@ -11,6 +11,7 @@ from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.mixture import Floats
 
 DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
+LEVEL_VARIANCE = 100.0  # Of the constant, before any value.
 # The rows of a grid's points: the wander's variance and the index of its time, and the drift's walk and variance.
 WANDER, TIME, WALK, DRIFT = range(4)
 
@@ -72,7 +73,7 @@ def run_filters(
         s[:] = 0.0
         for g in range(_BLOCK):
             point = min(first + g, size - 1)
-            s[_CC + g], s[_PRODUCT + g] = 100.0, 1.0
+            s[_CC + g], s[_PRODUCT + g] = LEVEL_VARIANCE, 1.0
             s[_WW + g] = s[_OF_WANDER + g] = points[WANDER, point]
             s[_DD + g] = s[_OF_DRIFT + g] = points[DRIFT, point]
         for step in range(steps):

@@ -22,7 +22,7 @@ from beamloop.verdicts.counts.rates import hit_rate, yield_from
 from beamloop.verdicts.counts.screened import Recovered
 from beamloop.verdicts.counts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.jet.beliefs import Beliefs, Prior
+from beamloop.verdicts.jet.beliefs import SHAPELESS_WEIGHT, UNTAUGHT_WEIGHT, Beliefs, Prior
 from beamloop.verdicts.jet.move_model import Grid, Level, level_at_move
 from beamloop.verdicts.jet.steps import STEP_VARIANCE, Counts, Linearised, fit_share, log_series
 from beamloop.verdicts.jet.upset import NO_UPSET, SHAPE_OF, UpsetBound, Upsets
@@ -43,13 +43,30 @@ class Learned(NamedTuple):
     prior: Prior
     beliefs: Beliefs
     upsets: Upsets
+    # The belief about wander that later stays start from. An upset within the wait has no part in it.
+    taught: Floats
     scale: float = 1.0  # Of the metric, over the model's grid.
 
     @classmethod
     def of(
-        cls, metric: str, model: WanderModel, prior: Prior, upsets: Upsets, scale: float = 1.0
+        cls,
+        metric: str,
+        model: WanderModel,
+        prior: Prior,
+        upsets: Upsets,
+        apart: Floats | None,
+        scale: float = 1.0,
     ) -> "Learned":
-        return cls(metric, model, prior, prior.beliefs.after(upsets), upsets, scale)
+        """`apart` is what `WanderModel.fit_apart` gives, if any slices lie within the wait."""
+        taught = prior.beliefs.after(upsets).wander
+        if apart is not None:
+            peak, weights = max(upsets.log_scale, float(apart.max())), prior.beliefs.expected
+            beyond = weights[0] * np.exp(apart - peak)
+            whole = (weights * upsets.likelihood).sum() * math.exp(upsets.log_scale - peak)
+            if UNTAUGHT_WEIGHT * beyond.sum() > whole:
+                taught = beyond / beyond.sum()
+            upsets = upsets.with_shapeless(apart + math.log(SHAPELESS_WEIGHT))
+        return cls(metric, model, prior, prior.beliefs.after(upsets), upsets, taught, scale)
 
 
 class Noise(NamedTuple):
@@ -112,11 +129,19 @@ class Stretch:
         shapes = self.shapes[:, first:end].copy()
         return Stretch(self.tallies[first:end], sent, hits, shapes, self.slice_s, self.outcome_dispersion)
 
-    def learn(self, priors: Sequence[Prior], profile: Profile, steps: list[int]) -> tuple[Noise, list[int]]:
-        """`priors` are in the order of `Noise`. Also returns the steps: those that are known already, and any more."""
+    def learn(
+        self, priors: Sequence[Prior], profile: Profile, steps: list[int], upset: int = 0
+    ) -> tuple[Noise, list[int]]:
+        """`priors` are in the order of `Noise`. The move may have done anything to the first `upset` slices.
+
+        Also returns the steps: those that are known already, and any more.
+        """
         slice_s, shapes, dispersion = self.slice_s, self.shapes, self.hits.dispersion
         counts = self._exposed_hits(profile)
         jet, steps = fit_share(JET, priors[0].beliefs.cautious, counts, steps, shapes, slice_s)
+        apart: list[Floats | None] = [None] * 3
+        if upset > 0:
+            apart[0] = JET.fit_apart(*log_series(counts, steps, slice_s)[:2], upset, slice_s)
         if (outcomes := self._outcomes).has_answers:
             # Runs of outcomes may be steps too, so what they add to the dispersion must not hide those.
             counts = Outcomes(self.tallies, self.sent, dispersion).index_counts()
@@ -125,15 +150,18 @@ class Stretch:
             )
             jumps = np.zeros(len(self))
             jumps[steps] = 1.0
-            resolution = CRYSTALS.fit(outcomes.resolution_series(), jumps, shapes, slice_s)
+            resolution = CRYSTALS.fit(resolutions := outcomes.resolution_series(), jumps, shapes, slice_s)
+            if upset > 0:
+                apart[1] = CRYSTALS.fit_apart(*log_series(counts, steps, slice_s)[:2], upset, slice_s)
+                apart[2] = CRYSTALS.fit_apart(resolutions, jumps[: len(resolutions.values)], upset, slice_s)
         else:
             index_rate = resolution = CRYSTALS.fit(
                 Series(np.zeros(0), np.zeros(0)), np.zeros(0), shapes, slice_s
             )
         return Noise(
-            Learned.of("hit_rate", JET, priors[0], jet),
-            Learned.of("index_rate", CRYSTALS, priors[1], index_rate),
-            Learned.of("resolution", CRYSTALS, priors[2], resolution, RESOLUTION_WANDER),
+            Learned.of("hit_rate", JET, priors[0], jet, apart[0]),
+            Learned.of("index_rate", CRYSTALS, priors[1], index_rate, apart[1]),
+            Learned.of("resolution", CRYSTALS, priors[2], resolution, apart[2], RESOLUTION_WANDER),
             profile,
         ), steps
 

@@ -15,9 +15,10 @@ BRIEF_S = 1.2
 # An upset may last this much longer than the longest that has been seen, and its end takes this long to show.
 LONGER_UPSET, SHOWING_S = 1.25, 0.5
 HEIGHTS = np.array([0.4, 1.3])  # The deviations of an ordinary upset's height, and of a large one's.
+UPSET_VARIANCE = 0.5  # Of the mean height of one that has no particular shape.
 
 # While the jet's noise is learnt, an upset is one of these decays or a swell that peaks at this time, with one of the
-# heights. The first kind is none. An upset that is like none of them would be learnt as a rough jet.
+# heights. The first kind is none. An upset that is like none of them is set apart: see `WanderModel.fit_apart`.
 _DECAYS_S, _SWELL_S = np.array([0.35, 1.0, 3.0]), 0.8
 SHAPE_OF = np.r_[0, np.arange(len(_DECAYS_S) + 1).repeat(len(HEIGHTS))]
 KIND_VARIANCES = np.r_[0.0, np.tile(HEIGHTS**2, len(_DECAYS_S) + 1)]
@@ -64,6 +65,13 @@ class Upsets(NamedTuple):
     log_scale: float  # Of the factor that `likelihood` lacks.
     heights: Floats
     variances: Floats  # Of the heights.
+
+    def with_shapeless(self, log_likelihood: Floats) -> "Upsets":
+        """The first kind takes in this one, which has no height to take out."""
+        peak = max(self.log_scale, float(log_likelihood.max()))
+        likelihood = self.likelihood * np.exp(self.log_scale - peak)
+        likelihood[0] += np.exp(log_likelihood - peak)
+        return self._replace(likelihood=likelihood, log_scale=peak)
 
 
 def upset_shapes(ages_s: Floats) -> Floats:

@@ -16,6 +16,7 @@ from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.verdicts.jet.filters import (
     DRIFT_TIME_S,
+    LEVEL_VARIANCE,
     TIME,
     WALK,
     WANDER,
@@ -23,7 +24,7 @@ from beamloop.verdicts.jet.filters import (
     run_filters,
     slice_average,
 )
-from beamloop.verdicts.jet.upset import Upsets, fit_upsets
+from beamloop.verdicts.jet.upset import UPSET_VARIANCE, Upsets, fit_upsets
 from beamloop.verdicts.mixture import Floats
 
 # Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.
@@ -118,6 +119,20 @@ class WanderModel:
         widths_s = np.full(len(jumps), slice_s)
         fit = Filtered(*run_filters(*series, jumps, widths_s, shapes, self._points, self._times_s))
         return fit_upsets(fit.log_likelihood, fit.scores, fit.information)
+
+    def fit_apart(self, series: Series, jumps: Floats, upset: int, slice_s: float) -> Floats:
+        """For each grid point, the log likelihood if the first `upset` slices may have any noise and level."""
+
+        def of(part: slice) -> Floats:
+            values, noise, steps = (each[part] for each in (*series, jumps))
+            widths_s, shapes = np.full(len(steps), slice_s), np.zeros((0, len(steps)))
+            return run_filters(values, noise, steps, widths_s, shapes, self._points, self._times_s)[0]
+
+        within, beyond = of(slice(upset)), of(slice(upset, None))
+        peak, has_both = within.max(), all(np.isfinite(it).any() for it in np.split(series.noise, [upset]))
+        # Each filter pays for a level that could be anything, but the two lie an upset's height apart.
+        refund = np.log(LEVEL_VARIANCE / UPSET_VARIANCE) / 2 * has_both
+        return np.asarray(beyond + peak + np.log(np.exp(within - peak).mean()) + refund)
 
     def towards_the_move(self, bins: Series, widths_s: Floats, shapes: Floats, points: Table) -> Filtered:
         """Filters bins that are in order of their distance from a move, the furthest first, for these grid points."""
