@@ -229,7 +229,7 @@ def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epo
             log = ResultLog(EpochJoin(Grid.at(RATE_HZ), READER), known, lambda: held)
             async for records in read_own(hutch.host, nodes):
                 log.take(records)
-            return (result := log.result(1)) and result.state == "final"
+            return (result := log.result(1, uncommitted=True)) and result.state == "final"
 
         assert await recalled(held)
         assert not await recalled(held - of_kind(held, Kind.OUTCOMES))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters import snapshot
 from beamloop.api import epoch_lists
+from beamloop.api import old_epochs as api_cache
 from beamloop.api.feed import Feed
 from beamloop.config.members import OLD_EPOCHS_FORMAT, MemberList
 from beamloop.control.store import open_store
@@ -19,6 +20,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.judging import judge
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.leading import result_saver
+from beamloop.ledger.leading.publisher import Publisher
 from beamloop.ledger.publishing import result_log
 from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
 from beamloop.ledger.queries import old_epochs
@@ -129,7 +131,9 @@ def test_a_slow_ledger_gives_old_results_in_several_answers(monkeypatch):
     async def story():
         await grow_old(hutch)
         await (feed := new_feed(hutch)).current()
-        monkeypatch.setattr(result_log.ResultLog, "entries", lambda log, n: work_for(0.1) or entries(log, n))
+        monkeypatch.setattr(
+            result_log.ResultLog, "entries", lambda log, n, **how: work_for(0.1) or entries(log, n, **how)
+        )
         old = range(EPOCHS - RECENT)
         assert dict(await feed.some(old)) == {number: hutch.seen.results[number] for number in old}
 
@@ -204,7 +208,9 @@ def test_a_store_that_has_restarted_gets_the_recent_results_back_without_reading
     async def story():
         await grow_old(hutch)
         before, version = dict(hutch.seen.results), hutch.seen.head.version
-        monkeypatch.setattr(result_log.ResultLog, "entries", lambda log, n: read.add(n) or entries(log, n))
+        monkeypatch.setattr(
+            result_log.ResultLog, "entries", lambda log, n, **how: read.add(n) or entries(log, n, **how)
+        )
         hutch.world.wipe("store0")
         await hutch.restart_sealed_store()
         await hutch.until(lambda: hutch.seen.head.version > version + 10**6)
@@ -312,5 +318,55 @@ def test_epochs_whose_hits_wait_for_the_centre_are_put_away_and_indexed_later(mo
         hutch.world.start(first)
         hutch.indexing = True
         await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_result_that_a_deposed_ledger_has_only_saved_is_published_by_its_successor(monkeypatch):
+    hutch, save = Hutch(), result_saver.ResultSaver._save_due
+    hutch.unsent = lambda frames: frames == np.flatnonzero(~is_hit(np.arange(20)))[1]
+
+    async def save_while_cut_off(saver, results):
+        if results[0].epoch == 0 and not cuts:
+            cuts.append(hutch.world.partition([saver._host.name], ["store0"]))
+        await save(saver, results)
+
+    def save_first(publisher, epoch_entries, *, is_current):
+        """As if the commit of the epoch's closed result were lost in the cut."""
+        if epoch_entries.epoch.number == 0 and publisher._address == deposed:
+            old = publisher._high_water.result(0)
+            publisher._saver.may_show(publisher._result(epoch_entries, old), old)
+        else:
+            raise_result(publisher, epoch_entries, is_current=is_current)
+
+    async def story():
+        nonlocal deposed
+        feed = new_feed(hutch)
+        await grow_old(hutch)
+        await check_viewers(hutch, feed)
+        deposed, since = hutch.seen.head.ledger, hutch.seen.head.version
+        monkeypatch.setattr(result_saver.ResultSaver, "_save_due", save_while_cut_off)
+        monkeypatch.setattr(Publisher, "_raise_result", save_first)
+        await hutch.save(np.flatnonzero(hutch.unsent(np.arange(20))))
+        await hutch.until(lambda: hutch.seen.head.ledger != deposed)
+        await asyncio.sleep(5)
+        assert (await feed.epoch(0)).edge.missing == (await new_feed(hutch).epoch(0)).edge.missing == 0
+        assert [*await anext(epoch_lists.listed(feed, 0, since, 1))] == [0]
+
+    cuts, deposed, raise_result = [], "", Publisher._raise_result
+    hutch.run(story)
+
+
+def test_two_viewers_who_ask_for_the_same_epochs_while_the_cache_is_full_both_get_them(monkeypatch):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await grow_old(hutch)
+        await (feed := new_feed(hutch)).current()
+        await feed.some(newer := range(6, EPOCHS - RECENT))
+        monkeypatch.setattr(api_cache, "NEWEST_EPOCHS", len(newer))
+        monkeypatch.setattr(api_cache, "MAX_KEPT_BYTES", sum(map(feed.old.kept.size_bytes, newer)))
+        for found in *await asyncio.gather(feed.some([0, 1]), feed.some([0, 1])), await feed.some([0, 1]):
+            assert dict(found) == {number: hutch.seen.results[number] for number in (0, 1)}
 
     hutch.run(story)

@@ -2,13 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from functools import partial, reduce
 
 from beamloop.config.cluster import Node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.counting.expiry_record import read_own
-from beamloop.ledger.publishing.published import decode_result, result_key
-from beamloop.ledger.publishing.published_high_water import merged
+from beamloop.ledger.publishing.published import decode_result
+from beamloop.ledger.publishing.published_high_water import furthest
 from beamloop.ledger.publishing.result_log import ResultRecord, fits
 from beamloop.model.results import Result
 from beamloop.net.host import Host
@@ -34,7 +33,8 @@ class LoggedResults:
             async for records in read_own(host, edges, self._read):
                 if record := ResultRecord.read(records):
                     for value in map(bytes, record.results):
-                        self._by_epoch[decode_result(value).epoch].append(value)
+                        if (number := decode_result(value).epoch) not in record.uncommitted:
+                            self._by_epoch[number].append(value)
         except Incomplete as error:
             self.silent = error.silent
         else:
@@ -42,5 +42,5 @@ class LoggedResults:
         results = dict(stored)
         for number in absent:
             if ours := [value for value in self._by_epoch[number] if fits(decode_result(value), known)]:
-                results[number] = decode_result(reduce(partial(merged, result_key(number)), ours))
+                results[number] = decode_result(furthest(ours))
         return dict(sorted(results.items()))

@@ -8,6 +8,7 @@ from typing import TypeVar
 from beamloop.api.result_index import ResultIndex
 from beamloop.errors import Refused, Unreachable
 from beamloop.ledger.publishing.published import epoch_of
+from beamloop.ledger.publishing.result_log import Entries
 from beamloop.ledger.queries.messages import OldResultsAnswer, OldResultsQuery
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
@@ -59,18 +60,12 @@ class OldEpochs:
                 answer = await self.ask(OldResultsQuery(wanted), OldResultsAnswer)
             finally:
                 del self._awaited[token]
+        by_epoch = {number: Entries() for number in wanted[: answer.epochs] if number in valid}
         for key, value in answer.entries.items():
-            if epoch_of(key) in valid:
-                self.kept.take(key, value)
-        if self._kept_bytes > MAX_KEPT_BYTES:
-            newest = max(self._sizes) - NEWEST_EPOCHS
-            going = iter(sorted(self._sizes, key=lambda number: number > newest))
-            while self._kept_bytes > MAX_KEPT_BYTES:
-                self._drop(next(going))
-        for number in wanted[: answer.epochs]:
-            if number in valid and number not in self._sizes:
-                self._sizes[number] = self.kept.size_bytes(number)
-                self._kept_bytes += self._sizes[number]
+            by_epoch.get(epoch_of(key), {})[key] = value
+        self._make_room()  # Before, so that the caller finds what has come.
+        for number, entries in by_epoch.items():
+            self._keep(number, entries)
 
     def copy_to(self, index: ResultIndex, numbers: Iterable[int]) -> list[int]:
         """Returns those that are not kept."""
@@ -90,12 +85,28 @@ class OldEpochs:
                 self._ledgers[address] = Caller(self._host, address)
             try:
                 return await self._ledgers[address].call(query, answer, timeout_s=ONE_TRY_S)
-            except (Unreachable, Refused):
+            except (Unreachable, Refused) as error:
                 if self._host.now() > give_up_at:
-                    raise Unreachable(
-                        "Old epochs come from the ledger, which does not answer. Try again."
-                    ) from None
+                    why = (
+                        f". {error}" if isinstance(error, Refused) else ", which does not answer. Try again."
+                    )
+                    raise Unreachable(f"Old epochs come from the ledger{why}") from None
             await asyncio.sleep(RETRY_S)
+
+    def _make_room(self) -> None:
+        if self._kept_bytes > MAX_KEPT_BYTES:
+            newest = max(self._sizes) - NEWEST_EPOCHS
+            going = iter(sorted(self._sizes, key=lambda number: number > newest))
+            while self._kept_bytes > MAX_KEPT_BYTES:
+                self._drop(next(going))
+
+    def _keep(self, number: int, entries: Entries) -> None:
+        """The only way in, so that no epoch is noted as kept without its entries."""
+        self._drop(number)
+        for key, value in entries.items():
+            self.kept.take(key, value)
+        self._sizes[number] = self.kept.size_bytes(number)
+        self._kept_bytes += self._sizes[number]
 
     def _drop(self, number: int) -> None:
         self._kept_bytes -= self._sizes.pop(number, 0)

@@ -42,6 +42,7 @@ class Features:
         edge_log: LogClient,
         hutch: HutchIndexing | None,
         active: Callable[[], bool],
+        lacks_frames_of: Callable[[int], bool],
     ) -> None:
         self._host, self._ledger_state, self._edge_log, self._active = host, ledger_state, edge_log, active
         self._shares = {name: SpareTime(host, router) for name in ("viewers", "trials", "centre")}
@@ -53,8 +54,8 @@ class Features:
         )
         live = LiveFrames(host, cluster, ledger_state, self.glimpses.last_second)
         ledger_state.listeners += [self.glimpses.note, live.note]
-        QueryServer(ledger_state, edge_log, active).register(viewers, trials)
-        answer_on_old_epochs(host, viewers, ledger_state.result_log, active)
+        QueryServer(ledger_state, edge_log, active, lacks_frames_of).register(viewers, trials)
+        answer_on_old_epochs(host, viewers, ledger_state, active)
         self.glimpses.register(viewers)
         live.register(viewers)
         self._completeness.register(viewers, centre)

@@ -26,10 +26,12 @@ from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.ledger.publishing.result_log import ResultLog
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import Kind
 from beamloop.net.epoch_store import EpochStore
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.streams import stream_kind
 
 UNKNOWN_AGE_S = 86_400.0
 DATED_BY_EPOCHS = 500  # If so many in a row lack frames, the age is unknown.
@@ -138,6 +140,14 @@ class LedgerState:
             self.join.entries_by_epoch.make_recent(number)
         if self.on_change:
             self.on_change(changes)
+
+    def out_of_reach(self) -> BatchSet:
+        """The batches that an earlier ledger has counted, and that this one has neither read nor found to be lost."""
+        return self.reports.owed() | self.following.deferred
+
+    def lacks_saved_results(self) -> bool:
+        """Whether the log may hold results that this ledger has not read."""
+        return any(stream_kind(stream) == Kind.CONTROL_LOG for stream in self.out_of_reach().bounds)
 
     def past_resending(self) -> Place | None:
         """Frames before this can no longer be sent. None while this ledger knows itself to be behind.

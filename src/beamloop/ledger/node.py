@@ -176,7 +176,14 @@ class Ledger:
         self._hutch = HutchIndexing(host, review, hits, open_engine) if review else None
         self._router = Router()
         self._features = Features(
-            host, cluster, self._router, ledger_state, edge_log, self._hutch, lambda: tenure.active
+            host,
+            cluster,
+            self._router,
+            ledger_state,
+            edge_log,
+            self._hutch,
+            lambda: tenure.active,
+            lambda number: tenure.lacks_frames_of(number),
         )
         self._dispatcher = Dispatcher(
             host,

@@ -44,7 +44,7 @@ PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
 RENEWED_AT_ONCE, UNREAD_WORK = 40, 0.4  # Results without a pause. That of an unread epoch counts for less.
 HEARD_WITHIN_S = 0.2  # A watch brings a commit within this time, or all results are read instead.
-GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
+GO_ON_AFTER_S = 0.7  # Without the published batches that no answering node holds. Their epochs are held.
 SLOW_TAKEOVER_S = 2.0
 
 
@@ -83,6 +83,10 @@ class LedgerLeader:
             await self._rivals.work_while_fittest(lease, self._work(lease))
         finally:
             self.watch.note_leading()
+
+    def lacks_frames_of(self, number: int) -> bool:
+        """Whether some published frames of this epoch are out of this ledger's reach."""
+        return self._publisher.held.lacks_frames_of(number)
 
     def alarm(self) -> str:
         if self.active or (for_s := self._host.now() - self._taking_over_since) < SLOW_TAKEOVER_S:
@@ -138,7 +142,7 @@ class LedgerLeader:
             await self._accept_single_copies(store_is_empty=PROGRESS_KEY not in entries)
         progress = high_water.progress
         ledger_state.following.accept_single_copy(progress.counted)
-        give_up_at = self._host.now() + GIVE_UP_S
+        go_on_at = self._host.now() + GO_ON_AFTER_S
         while True:
             ledger_state.fold()
             if (
@@ -146,14 +150,18 @@ class LedgerLeader:
             ):  # Nothing can be published until the detector is armed.
                 self._taking_over_since = self._host.now()
             owed = ledger_state.reports.owed() - ledger_state.following.deferred
-            late = self._host.now() > give_up_at
+            late = self._host.now() > go_on_at
             read_all = ledger_state.following.caught_up()
             complete = (not owed or (late and read_all)) and (
                 not doubtful or (read_all and self._history.covers_forgotten(as_stored))
             )
-            # Old results are only in the log, and nothing may be published below them.
+            # A store is repaired from the log's results. Otherwise old epochs wait for them, if that may take long.
             if len(ledger_state.join.entries_by_epoch) > result_log.RECENT_EPOCHS:
-                complete &= not of_kind(ledger_state.following.deferred, Kind.CONTROL_LOG)
+                following = ledger_state.following
+                if restored or published.HEAD_KEY not in entries:
+                    complete &= not ledger_state.lacks_saved_results()
+                elif following.enough_without(following.down()):
+                    complete &= not of_kind(following.deferred, Kind.CONTROL_LOG)
             # A ledger that has just started needs a few beats to tell how old its counts are.
             dated = late or ledger_state.age_s(len(ledger_state.join.entries_by_epoch) - 1) < UNKNOWN_AGE_S
             if (

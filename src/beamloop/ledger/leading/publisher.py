@@ -5,6 +5,9 @@ commit may have failed to write is written again. No count is published below it
 
 A viewer must find every epoch before the current one. So after an outage, the current one advances in steps that one
 commit can hold.
+
+A ledger may lack records that its predecessor had. It then holds the published results that rest on them (see
+`held_results`). If it cannot even know what was published of the old epochs, it publishes nothing of those.
 """
 
 import math
@@ -30,6 +33,7 @@ from beamloop.ledger.publishing.published import (
     WINDOWS_A_KEY,
     Head,
     decode_result,
+    epoch_of,
     result_key,
 )
 from beamloop.ledger.publishing.published_high_water import (
@@ -93,11 +97,12 @@ class Publisher:
         self._remote_age = RemoteAge(ledger_state.clock)
         self._high_water = high_water
         self._saver = saver
-        self._carried = HeldResults(ledger_state.join, high_water)
+        self.held = HeldResults(ledger_state, high_water)
         self._upheld = Numbers()  # Epochs whose published calls the judge has taken over in this tenure.
         self._unchecked: list[int] = []  # Recent epochs that have not been made due in this tenure, in order.
         self._address = address
         self._version = self._term = 0
+        self._old_before = self._old_version = 0  # As the predecessor left them in the head.
         self._stored_epoch = -1  # The store has a result for every epoch up to this one.
         self._warned: tuple[object, tuple[str, ...]] = None, ()
         self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
@@ -109,7 +114,8 @@ class Publisher:
         """
         self._stored_epoch = head.current.epoch if head else -1
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
-        self._carried.begin()
+        self._old_before, self._old_version = (head.old_before, head.old_version) if head else (0, 0)
+        self.held.begin()
         self._upheld, self._unchecked = Numbers(), sorted(self._join.entries_by_epoch.recent)
         self._check_newest(UPHELD_AT_ONCE if head else len(self._unchecked))
 
@@ -121,14 +127,19 @@ class Publisher:
 
     def uphold(self, numbers: Iterable[int]) -> None:
         """Have the judge take over these epochs' published calls, if it has not in this tenure."""
+        first_known = self._first_known()
         for number in numbers:
-            if number not in self._upheld and not self._join.is_unread(number):
+            if number >= first_known and number not in self._upheld and not self._join.is_unread(number):
                 self._uphold(number)
 
     def is_due(self, number: int) -> bool:
         """Whether this epoch's result or windows are about to be worked out again, or saved as final."""
         is_unchecked = bool(self._unchecked) and number <= self._unchecked[-1]
         return number in self._due or is_unchecked or self._saver.is_due(number)
+
+    def _first_known(self) -> int:
+        """Of the epochs before this one, more may have been published than this ledger can tell."""
+        return self._old_before if self._ledger_state.lacks_saved_results() else 0
 
     def _check_newest(self, count: int) -> None:
         numbers, self._unchecked = self._unchecked[-count:], self._unchecked[:-count]
@@ -139,7 +150,7 @@ class Publisher:
                 pages.update(range(self._page_of(max(0, epoch_entries.slice_count - 1)) + 1))
 
     def note(self, changes: Changes) -> None:
-        self._carried.note(changes)
+        self.held.note(changes)
         for number, slices in changes.items():
             if number in self._judge.withheld:
                 continue
@@ -153,8 +164,7 @@ class Publisher:
         for result in results:
             old = None if (number := result.epoch) in self._due else self._high_water.result(number)
             if old and _content(replace(old, state="final")) == _content(result):
-                # That of an old epoch may have come from the log just now, and no viewer has heard of it.
-                if old.state != "final" or result_key(number) not in self._high_water.values:
+                if old.state != "final":
                     self._high_water.raise_result(
                         replace(old, state="final", version=self._high_water.version + 1)
                     )
@@ -188,11 +198,13 @@ class Publisher:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         high_water, entries_by_epoch = self._high_water, self._join.entries_by_epoch
         was_current, current = high_water.newest_epoch, self._advance()
+        first_known = self._first_known()
+        self.note({number: [] for number in self.held.released()})
         self._due.setdefault(current, set())
         if 0 <= was_current < current:  # Its result must cease to speak of the present.
             self._due.setdefault(was_current, set())
         budget = MAX_PAGES_A_COMMIT
-        due = [it for it in self._due if it <= current]
+        due = [it for it in self._due if first_known <= it <= current]
         due.sort(key=lambda it: (it in (current, was_current), it), reverse=True)  # Only one may be open.
         until = math.inf
         for number in due[:MAX_EPOCHS_A_COMMIT]:
@@ -211,7 +223,11 @@ class Publisher:
                 self._note_windows(number)
         current_key = result_key(current)
         new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
-        others = [key for key in reversed(high_water.unwritten) if key != current_key]
+        others = [
+            key
+            for key in reversed(high_water.unwritten)
+            if key != current_key and epoch_of(key) >= first_known
+        ]
         counted = self._ledger_state.reports.counted()
         progress = Progress(
             counted,
@@ -224,20 +240,17 @@ class Publisher:
         for key in [*sorted(keys), current_key]:
             if key.startswith(RESULTS_PREFIX):
                 high_water.raise_result(
-                    newest := replace(decode_result(high_water.values[key]), version=self._next())
+                    newest := replace(decode_result(self._value(key)), version=self._next())
                 )
         log = self._ledger_state.result_log
         obsolete = dict.fromkeys(high_water.obsolete()[: MAX_KEYS_A_COMMIT - len(keys)])
-        head = {
-            HEAD_KEY: msgspec.msgpack.encode(
-                Head(newest.version, newest, self._address, log.old_before, log.old_version)
-            )
-        }
+        old = max(log.old_before, self._old_before), max(log.old_version, self._old_version)
+        head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address, *old))}
         shown = len(keys) == len(others) and not (
             self._due or self._unchecked or self._join.unread or self._join.waits_for_pages()
         )
         return (
-            {key: high_water.values[key] for key in [*keys, current_key]}
+            {key: self._value(key) for key in [*keys, current_key]}
             | head
             | obsolete
             | {PROGRESS_KEY: msgspec.msgpack.encode(replace(progress, shown=shown))}
@@ -283,10 +296,13 @@ class Publisher:
         It leaves the progress alone, so that a successor, too, knows that the store was restored.
         """
         keys = self._fitting(sorted(self._high_water.unwritten), 0)
-        return {key: self._high_water.values[key] for key in keys}
+        return {key: self._value(key) for key in keys}
 
     def committed(self, writes: Writes) -> None:
         self._high_water.note_written(writes)
+
+    def _value(self, key: str) -> bytes:
+        return self._high_water.value(key) or b""
 
     def _is_settled(self, result: Result) -> bool:
         entries_by_epoch = self._join.entries_by_epoch
@@ -324,7 +340,7 @@ class Publisher:
     def _fitting(self, keys: list[str], taken_bytes: int) -> list[str]:
         """The first of them, as many as a commit has room for."""
         keys = keys[:MAX_KEYS_A_COMMIT]
-        totals = accumulate(len(key) + len(self._high_water.values[key]) for key in keys)
+        totals = accumulate(len(key) + len(self._value(key)) for key in keys)
         return keys[: sum(taken_bytes + total <= MAX_BYTES_A_COMMIT for total in totals)]
 
     def _uphold(self, number: int) -> None:
@@ -358,33 +374,43 @@ class Publisher:
         """Never below `old`."""
         new = self._newest(epoch_entries, old)
         if old and old.indexing.version != epoch_entries.epoch.indexing.version:
-            ready = not self._join.is_unread(epoch_entries.epoch.number) and self._judge.has_weighed(
-                epoch_entries
-            )
+            ready = not self.held.holds(epoch_entries, old) and self._judge.has_weighed(epoch_entries)
             new = reindexing.shown(new, old, epoch_entries, ready=ready and changes_over)
         return result_above(self._ledger_state.advice.added_to(new, epoch_entries, old), old)
 
     def _newest(self, epoch_entries: EpochEntries, old: Result | None) -> Result:
         """Under the epoch's newest indexing version."""
+        if not self.held.holds(epoch_entries, old):
+            return self._judged(epoch_entries, old)
+        totals = self.held.totals(epoch_entries, old)
+        missing = min(old.edge.missing, max(epoch_entries.captured - totals["included"], 0)) if old else 0
+        new = self._composed(epoch_entries, totals, missing, as_published(epoch_entries, totals, old))
+        edge = replace(
+            new.edge,
+            pixels=pixels_while_unread(epoch_entries, totals["hits"], old),
+            near_misses=near_misses_while_unread(epoch_entries, old),
+        )
+        if new.state == "open" and not self._join.is_unread(new.epoch):
+            # Records that are out of reach may stay so for long, and the current verdict must go on without them.
+            judged = self._judged(epoch_entries, old)
+            return replace(judged, edge=replace(edge, hit_rate=judged.edge.hit_rate))
+        return replace(
+            new,
+            state="open" if new.state == "open" else "closed",
+            edge=edge,
+            warnings=warnings_while_unread(epoch_entries, old),
+            best_epoch=old.best_epoch if old else None,
+            tags=tag_results.counted(epoch_entries, old.tags if old else ()),
+        )
+
+    def _judged(self, epoch_entries: EpochEntries, old: Result | None) -> Result:
         number = epoch_entries.epoch.number
-        if self._join.is_unread(number):
-            totals = self._carried.totals(epoch_entries, old)
-            missing = min(old.edge.missing, max(epoch_entries.captured - totals["included"], 0)) if old else 0
-            new = self._composed(epoch_entries, totals, missing, as_published(epoch_entries, totals, old))
-            best = old.best_epoch if old else None
-            tags = tag_results.counted(epoch_entries, old.tags if old else ())
-            pixels = pixels_while_unread(epoch_entries, totals["hits"], old)
-            near_misses = near_misses_while_unread(epoch_entries, old)
-            new = replace(new, edge=replace(new.edge, pixels=pixels, near_misses=near_misses))
-            return replace(
-                new, warnings=warnings_while_unread(epoch_entries, old), best_epoch=best, tags=tags
-            )
         if number not in self._upheld:
             self._uphold(number)
         totals, shown = epoch_entries.totals, self._judge.show(epoch_entries)
         if self._judge.review.is_superseded(epoch_entries):
             shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
-        elif old and self._carried.stands(epoch_entries, old):
+        elif old and self.held.stands(epoch_entries, old):
             shown = as_published(epoch_entries, totals, old)
         elif (
             old
@@ -408,7 +434,7 @@ class Publisher:
     ) -> Sequence[TagResult]:
         if self._judge.review.is_superseded(epoch_entries):
             return tag_results.without_outcomes(self._judge.tags(replace(new, verdict=Verdict()), None))
-        if old and self._carried.stands(epoch_entries, old):
+        if old and self.held.stands(epoch_entries, old):
             return old.tags
         figures = self._judge.tags(new, old)
         return figures if epoch_entries.epoch.has_cell else tag_results.without_outcomes(figures)
@@ -418,7 +444,7 @@ class Publisher:
     ) -> Result:
         epoch = epoch_entries.epoch
         closed = epoch.end_frame is not None
-        final = self._judge.is_final(epoch.number) and not self._join.is_unread(epoch.number)
+        final = self._judge.is_final(epoch.number)
         age_s = (
             UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._ledger_state.age_s(epoch.number)
         )

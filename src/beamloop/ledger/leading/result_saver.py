@@ -10,7 +10,7 @@ import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import count, islice, takewhile
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import msgspec
 from msgspec.structs import replace
@@ -24,7 +24,6 @@ from beamloop.ledger.publishing import result_log
 from beamloop.ledger.publishing.published import (
     HEAD_KEY,
     decode_head,
-    decode_result,
     epoch_of,
     result_key,
     windows_key,
@@ -32,7 +31,8 @@ from beamloop.ledger.publishing.published import (
 from beamloop.ledger.publishing.published_high_water import (
     PROGRESS_KEY,
     PublishedHighWater,
-    is_further,
+    Standing,
+    merged,
     progress_in,
 )
 from beamloop.ledger.publishing.result_log import Commit, Entries, ResultRecord
@@ -56,6 +56,15 @@ EPOCHS_AT_ONCE = 20  # Comparing so many with the log takes about two millisecon
 COUNTED_WITHIN_S, LOOK_EVERY_S = 3.0, 0.005
 
 
+class _Unsaved(NamedTuple):
+    """An epoch's result, with the pages of windows that the log lacks."""
+
+    epoch: int
+    result: bytes
+    windows: Entries
+    is_committed: bool
+
+
 class ResultSaver:
     def __init__(
         self, host: Host, ledger_state: LedgerState, high_water: PublishedHighWater, edge_log: LogClient
@@ -74,11 +83,12 @@ class ResultSaver:
         at that moment would make it again. So is the result that an epoch keeps while it is indexed again.
         """
         if new.state == "final":
-            same = [each for each in (self._log.result(new.epoch), old) if each and _rank(each) == _rank(new)]
+            known = self._log.result(new.epoch, uncommitted=True), old
+            same = [each for each in known if each and Standing.of(each) == Standing.of(new)]
             may, is_due = bool(same), not same or _calls(same[0]) != _calls(new)
         else:
             may = new.indexing.version <= (old.indexing.version if old else 0)
-            if not may and (saved := self._log.result(new.epoch)):
+            if not may and (saved := self._log.result(new.epoch, uncommitted=True)):
                 may = new.indexing.version <= saved.indexing.version
             is_superseded = (
                 old and old.state != "final" and new.indexing.next_version != old.indexing.next_version
@@ -91,8 +101,8 @@ class ResultSaver:
     def note_windows(self, result: Result) -> None:
         """The high-water mark has all windows of this result. They change over to a new version only after it."""
         if (number := result.epoch) not in self._due:
-            saved = self._log.result(number)
-            if saved and _rank(saved) == _rank(result) and self._unsaved_windows(number):
+            saved = self._log.result(number, uncommitted=True)
+            if saved and Standing.of(saved) == Standing.of(result) and self._early(result).windows:
                 self._ask(result)
 
     def note_commit(self, writes: Writes) -> None:
@@ -130,7 +140,11 @@ class ResultSaver:
             await asyncio.sleep(SAVE_EVERY_S)
 
     async def _save_due(self, results: list[Result]) -> None:
-        await self._save([(msgspec.msgpack.encode(it), self._unsaved_windows(it.epoch)) for it in results])
+        await self._save([*map(self._early, results)])
+
+    def _early(self, result: Result) -> _Unsaved:
+        windows = self._unsaved_windows(result.epoch, self._log.entries(result.epoch, uncommitted=True))
+        return _Unsaved(result.epoch, msgspec.msgpack.encode(result), windows, is_committed=False)
 
     async def _keep_copying(self, turn: asyncio.Lock, is_due: Callable[[int], bool]) -> NoReturn:
         """The first copy of all results comes early, since tenures may be short."""
@@ -176,43 +190,40 @@ class ResultSaver:
         left = sorted(numbers, reverse=True)
         while left:
             async with turn:
-                epochs, size_bytes = list[tuple[bytes, Entries]](), 0
+                epochs, size_bytes = list[_Unsaved](), 0
                 while left and size_bytes < RECORD_BYTES:
                     if len(left) % EPOCHS_AT_ONCE == 0:
                         await asyncio.sleep(0)
                     if unsaved := self._unsaved(left.pop()):
                         epochs.append(unsaved)
-                        size_bytes += len(unsaved[0]) + sum(map(len, unsaved[1].values()))
+                        size_bytes += len(unsaved.result) + sum(map(len, unsaved.windows.values()))
                 if left:
                     await self._save(epochs, min(left[-1], old_before))
                 elif epochs or covers or old_before > self._log.old_before:
                     await self._save(epochs, old_before, covers)
 
-    def _unsaved(self, number: int) -> tuple[bytes, Entries] | None:
-        """An epoch's result, with the pages that the log lacks. None if the log lacks nothing."""
+    def _unsaved(self, number: int) -> _Unsaved | None:
+        """What the high-water mark has of an epoch. None if the log lacks nothing of that."""
         if not (result := self._high_water.value(key := result_key(number))):
             return None
-        saved, windows = self._log.entries(number).get(key), self._unsaved_windows(number)
-        # A result that waits to be shown must not be replaced by the one that is shown meanwhile.
-        if number in self._due:
-            result = msgspec.msgpack.encode(self._due[number])
-        elif saved and saved != result and is_further(decode_result(saved), decode_result(result)):
-            result = saved
-        return (result, windows) if windows or result != saved else None
+        is_committed = number not in map(epoch_of, self._high_water.unwritten)
+        saved = self._log.entries(number, uncommitted=not is_committed)
+        windows = self._unsaved_windows(number, saved)
+        is_news = merged(key, saved.get(key), result) != saved.get(key)
+        return _Unsaved(number, result, windows, is_committed) if windows or is_news else None
 
-    def _unsaved_windows(self, number: int) -> Entries:
-        saved, keys = self._log.entries(number), (windows_key(number, page) for page in count())
+    def _unsaved_windows(self, number: int, saved: Entries) -> Entries:
+        keys = (windows_key(number, page) for page in count())
         pages = takewhile(lambda pair: pair[1], ((key, self._high_water.value(key) or b"") for key in keys))
         return {key: page for key, page in pages if saved.get(key) != page}
 
-    async def _save(
-        self, epochs: list[tuple[bytes, Entries]], old_before: int = 0, covers: Commit | None = None
-    ) -> None:
+    async def _save(self, epochs: list[_Unsaved], old_before: int = 0, covers: Commit | None = None) -> None:
         """Returns once this ledger has read them back, as every other one will."""
-        results = [msgspec.Raw(result) for result, _ in epochs]
-        *first, last = _in_pieces({key: page for _, pages in epochs for key, page in pages.items()})
+        results = [msgspec.Raw(it.result) for it in epochs]
+        uncommitted = [it.epoch for it in epochs if not it.is_committed]
+        *first, last = _in_pieces({key: page for it in epochs for key, page in it.windows.items()})
         for windows in (*first, last):
-            record = ResultRecord(results, self._reports.counted(), windows)
+            record = ResultRecord(results, self._reports.counted(), windows, uncommitted=uncommitted)
             if windows is last:
                 record = replace(record, old_before=old_before, covers=covers)
             batch = await self._edge_log.save(own_records(record))
@@ -229,12 +240,6 @@ def _in_pieces(entries: Entries) -> Iterator[Entries]:
             piece, size_bytes = {}, 0
         piece[key], size_bytes = value, size_bytes + len(value)
     yield piece
-
-
-def _rank(result: Result) -> tuple[int, ...]:
-    """Of two results of one epoch, the later never has the lower."""
-    counts = result.edge.coverage.included, result.edge.disputed, result.edge.hits, result.remote.hits_refined
-    return result.indexing.version, *counts, result.state == "final"
 
 
 def _calls(result: Result) -> list[object]:

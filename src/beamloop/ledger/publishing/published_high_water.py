@@ -3,10 +3,15 @@
 A successor normally holds every batch that its predecessor counted, and then the high-water mark changes nothing. It
 matters when records were lost beyond the promise, and when the store steps back. A frame once included stays included,
 so the larger count is still a true one. Only a dispute takes a hit back, so `hits + disputed` never falls.
+
+`Standing` lists the counts that never fall. Every comparison of two results goes by it, and `merged` joins them.
 """
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from functools import reduce
+from operator import ge
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -29,6 +34,7 @@ from beamloop.storage.batchset import BatchSet
 
 PROGRESS_KEY = "ledger/progress"
 _BEFORE_ALL = Place(-1, 0)
+_COUNTS_OF_A_WINDOW = "hits", "hits_refined", "indexed", "lost_frames", "no_jet"
 KEYS_AT_ONCE = 40  # Looking them up in the log takes about two milliseconds.
 
 
@@ -87,7 +93,7 @@ def _pixels_of(hits: int, counted: PixelCopies) -> PixelCopies:
 def _window_after_disputes(window: Window, disputed: int) -> Window:
     if (more := disputed - window.disputed) <= 0:
         return window
-    counts = {name: max(window[name] - more, 0) for name in ("hits", "hits_refined", "indexed")}
+    counts = {name: max(window[name] - more, 0) for name in _COUNTS_OF_A_WINDOW}
     return replace(window, disputed=disputed, **counts)
 
 
@@ -130,22 +136,75 @@ def _counts_above(new: Result, old: Result) -> Result:
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
 
-def is_further(result: Result, other: Result) -> bool:
-    """Whether `other` would be a step back from `result`.
+class Standing(NamedTuple):
+    """How far an epoch's result has got. Of two, the later has the higher standing.
 
     Versions do not tell. A deposed ledger goes on numbering results that it never publishes, beside its successor's.
     """
 
-    def rising(it: Result) -> tuple[int, ...]:
-        edge, remote = it.edge, it.remote
-        frames = edge.coverage.captured, edge.coverage.included, remote.coverage.included, edge.disputed
-        hits = edge.hits + edge.disputed, remote.hits_refined + edge.disputed
-        return *frames, *hits, it.indexing.version, it.state != "open"
+    indexing_version: int
+    captured: int
+    has_ended: bool
+    included: int
+    disputed: int
+    covered: int  # By the compute centre.
+    next_indexing_version: int
+    is_final: bool
+    hits: int  # These three include the disputed numbers. A final result may correct them.
+    refined: int
+    indexed: int  # Only a new indexing version may have fewer.
 
-    own, others = rising(result), rising(other)
-    if own == others:
-        return result.state == "final" != other.state and result.indexing == other.indexing
-    return any(a > b for a, b in zip(own, others, strict=True))
+    @classmethod
+    def of(cls, result: Result) -> "Standing":
+        edge, remote, indexing = result.edge, result.remote, result.indexing
+        return cls(
+            indexing.version,
+            edge.coverage.captured,
+            result.state != "open",
+            edge.coverage.included,
+            edge.disputed,
+            remote.coverage.included,
+            indexing.next_version or indexing.version,
+            result.state == "final",
+            *(count + edge.disputed for count in (edge.hits, remote.hits_refined, remote.indexed)),
+        )
+
+    @property
+    def frames(self) -> tuple[int, ...]:
+        """The counts that nothing corrects."""
+        return self[: self._fields.index("next_indexing_version")]
+
+    def covers(self, other: "Standing") -> bool:
+        """Whether no count would fall, if this followed the other."""
+        has_the_indexed = self.indexed >= other.indexed or self.indexing_version > other.indexing_version
+        has_the_hits = self.hits >= other.hits and self.refined >= other.refined and has_the_indexed
+        return all(map(ge, self.frames, other.frames)) and (self.is_final or has_the_hits)
+
+
+def furthest(values: Iterable[bytes]) -> bytes:
+    """The furthest of some results of one epoch, whatever their order.
+
+    If it covers the others, it is kept byte for byte, since it may have fields of a later build. Otherwise it gets
+    their higher counts, and is not final.
+    """
+
+    def order(value: bytes) -> tuple[Standing, int, bytes]:
+        standing = Standing.of(result := results[value])
+        corrected = standing._replace(hits=0, refined=0, indexed=0) if standing.is_final else standing
+        return corrected, result.version, value
+
+    results = {value: decode_result(value) for value in values}
+    first, *others = sorted(results, key=order, reverse=True)
+    best = results[first]
+    if all(Standing.of(best).covers(Standing.of(results[value])) for value in others):
+        return first
+
+    def above(result: Result, value: bytes) -> Result:
+        return replace(result_above(result, results[value]), state=state)
+
+    state = "open" if best.state == "open" else "closed"
+    raised = reduce(above, others, replace(best, state=state))
+    return msgspec.msgpack.encode(replace(raised, version=max(it.version for it in results.values())))
 
 
 def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
@@ -165,8 +224,8 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
             hits_refined=max(a.hits_refined, b.hits_refined),
             indexed=max((it.indexing_version, it.indexed) for it in (a, b))[1],
             indexing_version=max(a.indexing_version, b.indexing_version),
-            lost_frames=a.lost_frames if a.edge.included >= b.edge.included else b.lost_frames,
-            no_jet=a.no_jet if a.edge.included >= b.edge.included else b.no_jet,
+            lost_frames=max(a.lost_frames, b.lost_frames),
+            no_jet=max(a.no_jet, b.no_jet),
         )
         for a, b in pairs
     ]
@@ -174,15 +233,11 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
 
 
 def merged(key: str, known: bytes | None, heard: bytes) -> bytes:
-    """The one rule for two values of a key, whether they come from the store or from the log.
-
-    A result is kept byte for byte, since it may have fields of a later build.
-    """
+    """The join of two values of a key, from the store or from the log. Their order is of no account."""
     if known is None or known == heard:
         return heard
     if key.startswith(RESULTS_PREFIX):
-        new, old = decode_result(heard), decode_result(known)
-        return heard if new.version > old.version or is_further(new, old) else known
+        return furthest((known, heard))
     return msgspec.msgpack.encode(windows_above(decode_windows(heard), decode_windows(known)))
 
 
@@ -213,7 +268,8 @@ class PublishedHighWater:
                 self.progress = heard
             else:
                 self._in_store.add(key)
-                self._take(key, value)
+                if self._take(key, value) and self.values[key] != value:
+                    self.unwritten[key] = None
         if update.whole:
             behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
             self.unwritten = dict.fromkeys(behind)
@@ -223,16 +279,18 @@ class PublishedHighWater:
         self.unwritten |= {key: None for key, value in entries.items() if self._take(key, value)}
 
     def value(self, key: str) -> bytes | None:
-        return self.values.get(key) or self.old_value(key)
+        """A standby that was cut off from the store may hold less than the log."""
+        own, old = self.values.get(key), self.old_value(key)
+        return merged(key, old, own) if own else old
 
     def result(self, epoch: int) -> Result | None:
         value = self.value(result_key(epoch))
         return decode_result(value) if value else None
 
     def raise_result(self, result: Result) -> None:
-        self._take(key := result_key(result.epoch), msgspec.msgpack.encode(result))
-        if key in self.values:
-            self.unwritten[key] = None
+        """It must have come from `result_above`, and have a higher version."""
+        self._keep(key := result_key(result.epoch), msgspec.msgpack.encode(result))
+        self.unwritten[key] = None
 
     def raise_windows(self, epoch: int, page: int, windows: list[Window]) -> None:
         if windows and self._take(key := windows_key(epoch, page), msgspec.msgpack.encode(windows)):
@@ -249,7 +307,7 @@ class PublishedHighWater:
                 self.unwritten.pop(key, None)
 
     def has_left_the_store(self, key: str) -> bool:
-        return key not in self._in_store and key not in self.unwritten
+        return key not in self._in_store
 
     def obsolete(self) -> list[str]:
         """The keys that the store need hold no longer."""
@@ -259,15 +317,18 @@ class PublishedHighWater:
         for key, value in writes.items():
             if value is None:
                 self._in_store.discard(key)
-            elif self.values.get(key) == value:
+            elif key in self.unwritten and self.value(key) == value:
                 self.unwritten.pop(key, None)
 
     def _take(self, key: str, heard: bytes) -> bool:
         """Returns whether it was news."""
         if (value := merged(key, known := self.value(key), heard)) == known:
             return False
+        self._keep(key, value)
+        return True
+
+    def _keep(self, key: str, value: bytes) -> None:
         self.values[key] = value
         if key.startswith(RESULTS_PREFIX):
             self.version = max(self.version, (result := decode_result(value)).version)
             self.newest_epoch = max(self.newest_epoch, result.epoch)
-        return True

@@ -4,6 +4,9 @@ The active ledger saves them byte for byte: see `ResultSaver`. Every ledger read
 them into its epoch store. A ledger publishes nothing below them, and puts them back into a control store that has
 lost them. The results of old epochs are only here. A key leaves the control store only in a commit whose progress names
 its record, so a successor has read that record before it publishes.
+
+The log has no fence, and some results are saved before they are shown. So it also holds results that never were. Only
+the *committed* ones count as published. The others matter when the store has lost commits, which they may have been in.
 """
 
 from collections import defaultdict
@@ -47,6 +50,7 @@ class ResultRecord(msgspec.Struct, frozen=True, tag="final-1"):
     windows: Entries = {}  # Pages of those results' epochs.
     old_before: int = 0  # The epochs before this one may leave the control store.
     covers: Commit | None = None  # With this record, the log has all that the store had after that commit.
+    uncommitted: list[int] = []  # The epochs of which it holds what the store had not confirmed.
 
     @classmethod
     def read(cls, records: Records) -> "ResultRecord | None":
@@ -62,6 +66,7 @@ class _Past(msgspec.Struct, frozen=True, array_like=True):
     result: bytes
     windows: Entries
     lacking: BatchSet  # They rest on these batches, which this ledger did not have when it last looked.
+    is_committed: bool = True
 
 
 def fits(result: Result, known: EpochMap) -> bool:
@@ -109,13 +114,19 @@ class ResultLog:
         for value in map(bytes, record.results):
             with suppress(msgspec.DecodeError):
                 number = decode_result(value).epoch
-                self._take(number, _Past(value, pages[number], lacking), held)
+                self._take(
+                    number, _Past(value, pages[number], lacking, number not in record.uncommitted), held
+                )
         self._old_before.rows(1)[0] = max(self._old_before.rows(1)[0], record.old_before)
         self._old_version = None
 
-    def entries(self, number: int) -> Entries:
-        """An epoch's result and then its windows, or nothing. They must not be changed."""
-        ours = [past for past in self._pasts.get(number, ()) if self._is_ours(past)]
+    def entries(self, number: int, *, uncommitted: bool = False) -> Entries:
+        """An epoch's result and then its windows, or nothing. They must not be changed.
+
+        With `uncommitted`, those count too that may never have been shown.
+        """
+        pasts = self._pasts.get(number, ())
+        ours = [past for past in pasts if (uncommitted or past.is_committed) and self._is_ours(past)]
         if ours != self._last_read[0]:
             entries = Entries()
             for past in ours:
@@ -123,8 +134,8 @@ class ResultLog:
             self._last_read = ours, entries
         return self._last_read[1]
 
-    def result(self, number: int) -> Result | None:
-        value = self.entries(number).get(result_key(number))
+    def result(self, number: int, *, uncommitted: bool = False) -> Result | None:
+        value = self.entries(number, uncommitted=uncommitted).get(result_key(number))
         return decode_result(value) if value else None
 
     @property
@@ -190,16 +201,23 @@ class ResultLog:
         return is_held or has_the_counts(result, self._join.entries_by_epoch)
 
     def _take(self, number: int, heard: _Past, held: BatchSet) -> None:
-        by_kind, results = dict[bytes, _Past](), list[Result]()
+        by_kind, committed = dict[tuple[bytes, bool], _Past](), list[Result]()
         for past in (*self._pasts.get(number, ()), heard):
-            results.append(result := decode_result(past.result))
+            result = decode_result(past.result)
+            committed += [result] * past.is_committed
             past = replace(past, lacking=past.lacking - held) if past.lacking else past
-            if alike := by_kind.get(kind := _kind_of(result, past.lacking)):
-                value = merged(result_key(number), alike.result, past.result)
-                past = _Past(value, _merged(alike.windows, past.windows), past.lacking)
-            by_kind[kind] = past
-        self._pasts[number] = list(by_kind.values())
-        newest = max(results, key=lambda each: (_begins_alike(each, self._map), each.version))
+            key = _kind_of(result, past.lacking), past.is_committed
+            by_kind[key] = _joined(number, by_kind[key], past) if key in by_kind else past
+        self._pasts[number] = [
+            past
+            for (kind, is_committed), past in by_kind.items()
+            if is_committed
+            or not (shown := by_kind.get((kind, True)))
+            or _joined(number, shown, past) != shown
+        ]
+        if not committed:
+            return
+        newest = max(committed, key=lambda each: (_begins_alike(each, self._map), each.version))
         began_unix_s = newest.frame_times[0][1] if newest.kind == "steady" and newest.frame_times else 0.0
         included = min(newest.edge.coverage.included, np.iinfo(np.int32).max)
         self._rows.rows(number + 1)[number] = newest.version, included, began_unix_s
@@ -218,6 +236,11 @@ def _kind_of(result: Result, lacking: BatchSet) -> bytes:
     frames = result.run, result.first_frame, result.end_frame, result.kind
     indexing = replace(result.indexing, next_version=None, next_hits_refined=0), result.geometry, result.cell
     return msgspec.msgpack.encode((frames, indexing, sorted(lacking.ranges())))
+
+
+def _joined(number: int, known: _Past, heard: _Past) -> _Past:
+    result = merged(result_key(number), known.result, heard.result)
+    return replace(known, result=result, windows=_merged(known.windows, heard.windows))
 
 
 def _merged(known: Entries, heard: Entries) -> Entries:

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Callable
 
 from beamloop.errors import Refused
-from beamloop.ledger.publishing.result_log import Entries, ResultLog
+from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.publishing.result_log import Entries
 from beamloop.ledger.queries.messages import (
     BegunAtQuery,
     ChangedQuery,
@@ -22,12 +23,17 @@ EPOCHS_AT_ONCE = 20  # A few milliseconds.
 ANSWER_AFTER_S = 0.25
 
 
-def answer_on_old_epochs(host: Host, viewers: SpareTime, old: ResultLog, active: Callable[[], bool]) -> None:
-    """Only the active ledger is sure to have read every record of old results."""
+def answer_on_old_epochs(
+    host: Host, viewers: SpareTime, ledger_state: LedgerState, active: Callable[[], bool]
+) -> None:
+    """Only the active ledger knows whether it has read every record of old results."""
+    old = ledger_state.result_log
 
     def require_active() -> None:
         if not active():
             raise Refused("This ledger is a standby, or is catching up. Try again in a moment.")
+        if ledger_state.lacks_saved_results():
+            raise Refused("They are not known yet, since it has still to read them from the edge nodes.")
 
     async def results(query: OldResultsQuery, _: memoryview) -> OldResultsAnswer:
         entries, size_bytes, count = Entries(), 0, 0

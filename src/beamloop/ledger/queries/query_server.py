@@ -52,7 +52,13 @@ LATELY_S = 5.0
 class QueryServer:
     """Only a fold tells the judge of a new or woken epoch, so one comes right before each question to it."""
 
-    def __init__(self, ledger_state: LedgerState, log: LogClient, active: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        ledger_state: LedgerState,
+        log: LogClient,
+        active: Callable[[], bool],
+        lacks_frames_of: Callable[[int], bool],
+    ) -> None:
         self._fold = ledger_state.fold
         self._join = ledger_state.join
         self._judge = ledger_state.judge
@@ -60,6 +66,7 @@ class QueryServer:
         self._instrument = ledger_state.instrument
         self._log = log
         self._active = active
+        self._lacks_frames_of = lacks_frames_of
         self._redrawing = Redrawing(ledger_state.join.reader, log)
 
     def register(self, viewers: SpareTime, trials: SpareTime) -> None:
@@ -210,6 +217,11 @@ class QueryServer:
             raise Refused(
                 f"The ledger is still reading the records of epoch {epoch} again. `beamloop status` shows how far it "
                 "has got."
+            )
+        if self._join.entries_by_epoch[epoch].epoch.end_frame is not None and self._lacks_frames_of(epoch):
+            raise Refused(
+                f"That is not known yet, since some frames of epoch {epoch} are on no edge node that answers. "
+                "Bring the nodes back."
             )
 
     def _epoch_entries(self, epoch: int, *, or_open: bool = False) -> EpochEntries:

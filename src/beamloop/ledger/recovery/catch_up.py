@@ -35,7 +35,7 @@ from beamloop.ledger.publishing.published_high_water import (
 )
 from beamloop.ledger.publishing.result_log import Commit, ResultRecord, fits
 from beamloop.ledger.recovery.batch_merge import Merge, Reading
-from beamloop.ledger.recovery.held_results import shortfall_of
+from beamloop.ledger.recovery.held_results import has_all_published
 from beamloop.ledger.recovery.stale_windows import StaleWindows
 from beamloop.ledger.recovery.superseded import Superseded, count_version
 from beamloop.ledger.upkeep.loss_rescan import of_kind
@@ -144,7 +144,7 @@ class CatchUp:
     async def recall_results(self) -> None:
         """Give the high-water mark the results in the log, for a store that may have lost some."""
         for place, number in enumerate(sorted(self._join.entries_by_epoch.recent), 1):
-            self._high_water.restore(self._ledger_state.result_log.entries(number))
+            self._high_water.restore(self._ledger_state.result_log.entries(number, uncommitted=True))
             if place % UNCHANGED_AT_ONCE == 0:
                 await asyncio.sleep(0)
 
@@ -344,17 +344,8 @@ class CatchUp:
         start, end = self._position.span_of(epoch_entries)
         if self._read_from > start and (epoch_entries.epoch.end_frame is None or self._read_to < end):
             return False
-        shown, totals = self._high_water.result(epoch_entries.epoch.number), epoch_entries.totals
-        if shown is None:
-            return True
-        same_version = shown.indexing.version == epoch_entries.epoch.indexing.version
-        if totals["included"] < shown.edge.coverage.included or totals["disputed"] < shown.edge.disputed:
-            return False
-        if same_version and totals["refined"] < shown.remote.hits_refined:
-            return False
-        # Very late batches can hide others from the merge, and newer frames can make up the totals.
-        lacking = shortfall_of(epoch_entries, self._high_water)
-        return not (lacking["included"] or lacking["disputed"] or (same_version and lacking["refined"]))
+        # Very late batches can hide others from the merge.
+        return has_all_published(epoch_entries, self._high_water)
 
     def _has_reference(self, number: int) -> bool:
         """Whether the epoch that this one is compared with is read, at least near its end.

@@ -1,4 +1,6 @@
-"""Carries the published results of the epochs that a ledger is reading again: see `catch_up`. No I/O.
+"""Carries the published results of the epochs of which a ledger lacks records. No I/O.
+
+It may be reading them again (see `catch_up`), or they may lie on edge nodes that do not answer.
 
 Counts go on rising, because each window counts with the larger of what was published and what has been read. Windows do
 not overlap, so the sum is never too high. Intervals and verdicts stay as they were published.
@@ -9,8 +11,9 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.counting.epoch_join import Changes
 from beamloop.ledger.judging.assessment import Shown
+from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.publishing.published import (
     WINDOWS_A_KEY,
     decode_result,
@@ -30,8 +33,9 @@ _LOWERED_BY_DISPUTES = np.isin(_COUNTS, ["hits", "refined", "indexed"])
 
 
 class HeldResults:
-    def __init__(self, join: EpochJoin, high_water: PublishedHighWater) -> None:
-        self._join = join
+    def __init__(self, ledger_state: LedgerState, high_water: PublishedHighWater) -> None:
+        self._join, self._reports = ledger_state.join, ledger_state.reports
+        self._short: set[int] = set()  # Epochs that are held for records which are out of reach.
         self._high_water = high_water
         self._at_start: dict[str, bytes] = {}  # What was published when this tenure began.
         self._found_unread: dict[
@@ -48,21 +52,41 @@ class HeldResults:
 
     def note(self, changes: Changes) -> None:
         for number in changes.keys() & self._shortfalls.keys():
-            if self._join.is_unread(number):
+            is_of_use = self._join.is_unread(number) or self._reports.owed()
+            if is_of_use and self._shortfalls[number].epoch_entries is self._join.entries_by_epoch[number]:
                 self._shortfalls[number].update(changes[number])
             else:
                 del self._shortfalls[number]
 
+    def holds(self, epoch_entries: EpochEntries, old: Result | None) -> bool:
+        """Whether the published result rests on records that this ledger has yet to read."""
+        if self._join.is_unread(number := epoch_entries.epoch.number):
+            return True
+        if not (old and self._reports.owed()):
+            return False
+        against = old.verdict.against if old.end_frame is not None else None
+        if is_short := self._is_short(number) or (against is not None and self._is_short(against)):
+            self._short.add(number)
+        return is_short
+
+    def released(self) -> set[int]:
+        """The epochs that were held for records which have since come, or are known to be lost."""
+        if not self._short or self._reports.owed():
+            return set()
+        released, self._short, self._shortfalls = self._short, set(), {}
+        return released
+
+    def lacks_frames_of(self, number: int) -> bool:
+        return bool(self._reports.owed()) and "included" in self._lacking(number)
+
     def totals(self, epoch_entries: EpochEntries, old: Result | None) -> dict[str, int]:
-        """The totals of an unread epoch."""
-        number, totals = epoch_entries.epoch.number, epoch_entries.totals
+        """The totals of an epoch that is held."""
+        totals = epoch_entries.totals
         if old is None:
             return totals
         counts = _rising([totals[name] for name in _COUNTS])
         if totals["included"]:
-            if number not in self._shortfalls:
-                self._shortfalls[number] = _Shortfall(epoch_entries, self._high_water)
-            counts += self._shortfalls[number].total
+            counts += self._shortfall(epoch_entries)
         if old.indexing.version != epoch_entries.epoch.indexing.version:
             counts[_COUNTS.index("indexed")] = old.remote.indexed + old.edge.disputed
         counts = np.maximum(counts, _rising(_counts_of(old)))
@@ -70,13 +94,32 @@ class HeldResults:
         return totals | dict(zip(_COUNTS, counts.tolist(), strict=True))
 
     def stands(self, epoch_entries: EpochEntries, old: Result) -> bool:
-        """Whether reading a closed epoch again has brought no news, for it or for the one that it is compared with."""
+        """Whether the published figures stay, by the epoch's entries and those of the one that it is compared with.
+
+        They do if reading a closed epoch again has brought no news. A final one is never judged from fewer frames.
+        """
         if old.indexing.version != epoch_entries.epoch.indexing.version:
             return False  # The log may have the new version's result already, which `old` is not.
-        against = old.verdict.against
-        return self._is_as_found(epoch_entries) and (
-            against is None or self._is_as_found(self._join.entries_by_epoch[against])
-        )
+        both = [old.epoch] if old.verdict.against is None else [old.epoch, old.verdict.against]
+        if old.state == "final" and any(map(self._lacking, both)):
+            return True
+        return all(self._is_as_found(self._join.entries_by_epoch[number]) for number in both)
+
+    def _is_short(self, number: int) -> bool:
+        return not self._join.is_unread(number) and bool(self._lacking(number))
+
+    def _lacking(self, number: int) -> list[str]:
+        """The windows are compared only while some published batch is absent, since that takes long."""
+        epoch_entries = self._join.entries_by_epoch[number]
+        may_lack = self._join.is_unread(number) or self._reports.needs_one_copy - self._reports.accepted
+        shortfall = self._shortfall(epoch_entries) if may_lack and epoch_entries.included else None
+        return _lacking(epoch_entries, self._high_water.result(number), shortfall)
+
+    def _shortfall(self, epoch_entries: EpochEntries) -> npt.NDArray[np.int64]:
+        known = self._shortfalls.get(number := epoch_entries.epoch.number)
+        if not known or known.epoch_entries is not epoch_entries:  # It may have been put away since.
+            known = self._shortfalls[number] = _Shortfall(epoch_entries, self._high_water)
+        return known.total
 
     def _is_as_found(self, epoch_entries: EpochEntries) -> bool:
         found = self._found_unread.get(number := epoch_entries.epoch.number)
@@ -91,9 +134,26 @@ class HeldResults:
         return same_version and all(own[name] == n for name, n in counts if name != "covered")
 
 
-def shortfall_of(epoch_entries: EpochEntries, high_water: PublishedHighWater) -> dict[str, int]:
-    """What the epoch's entries lack of its published windows, by the names of its totals."""
-    return dict(zip(_COUNTS, _Shortfall(epoch_entries, high_water).total.tolist(), strict=True))
+def has_all_published(epoch_entries: EpochEntries, high_water: PublishedHighWater) -> bool:
+    """Whether the epoch's entries hold all that its published result and windows count."""
+    if (old := high_water.result(epoch_entries.epoch.number)) is None:
+        return True
+    return not (
+        _lacking(epoch_entries, old, None)
+        or _lacking(epoch_entries, old, _Shortfall(epoch_entries, high_water).total)
+    )
+
+
+def _lacking(
+    epoch_entries: EpochEntries, old: Result | None, shortfall: npt.NDArray[np.int64] | None
+) -> list[str]:
+    """The totals that lie below those of `old`, or below its windows: newer frames can make up the sum."""
+    if old is None:
+        return []
+    below = _rising(_counts_of(old)) > _rising([epoch_entries.totals[name] for name in _COUNTS])
+    by_name = dict(zip(_COUNTS, below if shortfall is None else below | (shortfall > 0), strict=True))
+    same_version = old.indexing.version == epoch_entries.epoch.indexing.version
+    return [name for name in ["included", "disputed", *["refined"] * same_version] if by_name[name]]
 
 
 def as_published(epoch_entries: EpochEntries, totals: dict[str, int], old: Result | None) -> Shown:
@@ -167,7 +227,7 @@ class _Shortfall:
     """How far an epoch's counts lie below those of its published windows."""
 
     def __init__(self, epoch_entries: EpochEntries, high_water: PublishedHighWater) -> None:
-        self._epoch_entries, version = epoch_entries, epoch_entries.epoch.indexing.version
+        self.epoch_entries, version = epoch_entries, epoch_entries.epoch.indexing.version
         self._published = np.zeros((len(epoch_entries.notes), len(_COUNTS)), np.int64)
         for page in range(0 if epoch_entries.sparse else -(-len(epoch_entries.notes) // WINDOWS_A_KEY)):
             if value := high_water.value(windows_key(epoch_entries.epoch.number, page)):
@@ -191,11 +251,11 @@ class _Shortfall:
         self._recount(np.arange(len(self._published)))
 
     def update(self, slices: list[int]) -> None:
-        windows = np.unique(np.array(slices, np.int64) // self._epoch_entries.grid.window_slices)
+        windows = np.unique(np.array(slices, np.int64) // self.epoch_entries.grid.window_slices)
         self._recount(windows[windows < len(self._published)])
 
     def _recount(self, windows: npt.NDArray[np.int64]) -> None:
-        slices, width = self._epoch_entries.slices, self._epoch_entries.grid.window_slices
+        slices, width = self.epoch_entries.slices, self.epoch_entries.grid.window_slices
         indices = windows[:, None] * width + np.arange(width)
         begun = indices < len(slices)
         own = np.stack([(slices[name][indices * begun] * begun).sum(axis=1) for name in _COUNTS], axis=1)
