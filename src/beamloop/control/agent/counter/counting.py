@@ -353,7 +353,7 @@ class Counting:
         if self._is_live:
             series = self._with_hidden_lag(series, span)
         if series.captured > counts.captured:
-            self.gains.note_rise(self.times.uncounted_after, span.received)
+            self.gains.note_rise(counts.captured, self.times.uncounted_after, span.received)
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -419,7 +419,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
-        self.gains, self._even_pace = Gains(), EvenPace()
+        self.gains, self._even_pace = Gains(self.gains, began_after), EvenPace()
         if (
             epoch is not None
             and (series.remembered or not count_final)
