@@ -121,3 +121,22 @@ def test_a_full_ring_gives_up_the_least_useful_frames_so_that_results_stay_fresh
     assert (run.ages_s() < 1).mean() >= 0.99
     assert run.saved_share(1, 4) * 4 > 0.9
     assert not (run.reduced & run.lost).any()
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+@pytest.mark.parametrize("takes_s", [2, 15], ids=["beyond the window", "given up as hung"])
+def test_a_loan_does_not_return_while_a_thread_reads_it(detector, monkeypatch, threads, takes_s):
+    events = []
+
+    async def slowly(function, *arguments):
+        await asyncio.sleep(takes_s)
+        events.append("read")
+        return function(*arguments)
+
+    async def story():
+        monkeypatch.setattr(detector.host, "compute", slowly)
+        detector.offer(Loan(spotted, lambda: events.append("returned")))
+        await asyncio.sleep(20)
+
+    play(detector, story, threads=threads, window_s=1.0)
+    assert events.index("returned") == len(events) - 1 > 0 and list(detector.lost) == [0]

@@ -1,11 +1,16 @@
 """A change of the settings waits until no two racks can save frames without knowing of it."""
 
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
 
 from beamloop.control.reduction import LoadReduction
+from beamloop.edge.protocol import BlockAnswers
+from beamloop.edge.sending.delay import Delay
+from beamloop.edge.sending.holdings import Holdings
+from beamloop.edge.sending.near_miss_policy import NearMissPolicy
 from beamloop.edge.settings.reduction import LiveReducer
 from tests.control.bench import read_decisions
 from tests.control.test_reduction import Hutch
@@ -125,3 +130,28 @@ def test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank
         assert row["n_peaks"] == 16
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("delay_s", [0.3, 0.8, 1.5])
+def test_a_lane_that_hears_late_of_a_lower_threshold_stores_no_hit_as_a_blank(site, delay_s):
+    hutch = (it := site("abc")).hutch
+
+    async def story():
+        await it.start()
+        for step in range(1, 4):  # A sudden delay would close the connections.
+            hutch.world.network.extra_delay_s["lane"] = delay_s * step / 3
+            await asyncio.sleep(2)
+        await hutch.change(set={"min_peaks": 6})
+        it.offer(spotted())
+        await it.lane.flush()
+        assert it.rows()[0]["n_peaks"] == 16
+
+    hutch.run(story)
+
+
+def test_words_that_keep_arriving_late_do_not_keep_a_lane_out_of_doubt():
+    policy, delay = NearMissPolicy(Holdings(5.0, 1 << 30)), Delay(dialled_at=0.0)
+    for said_at, late_s in (0.01, 0.01), (10.0, 0.01), (20.0, 1.5), (20.25, 1.5), (30.0, 0.01):
+        now = said_at + late_s
+        policy.hear(0, BlockAnswers(0), delay.said_after(500 + said_at, -math.inf, now), now)
+        assert policy.in_doubt(now) == (late_s > 1)

@@ -127,7 +127,7 @@ class Queue:
             self.order.done(now)
 
     def has_room(self, now):
-        self.policy.hear(0, BlockAnswers(0), now)
+        self.policy.hear(0, BlockAnswers(0), now, now)
         return self.policy.has_room(now)
 
 

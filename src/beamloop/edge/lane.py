@@ -38,12 +38,14 @@ from beamloop.edge.protocol import (
 from beamloop.edge.reduce_block import HUNG_AFTER_S, quick_fingerprint, ring_height_of
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
+from beamloop.edge.sending.delay import Delay
 from beamloop.edge.sending.dialling import Dialling
 from beamloop.edge.sending.lane_reducer import Build, LaneReducer
 from beamloop.edge.sending.losses import Losses
 from beamloop.edge.sending.near_miss_policy import NearMissPolicy
 from beamloop.edge.sending.outbox import Assignment, Outbox
 from beamloop.edge.sending.ranking import ranked
+from beamloop.edge.sending.readers import Readers
 from beamloop.edge.sending.reducing import Overwritten, Reduced, read_with_fingerprint
 from beamloop.edge.sending.reducing_threads import Outcome, ReducingThreads
 from beamloop.edge.sending.rows_ahead import RowsAhead
@@ -124,8 +126,9 @@ class Lane:
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._outbox.in_doubt_from = self._reducer.in_doubt_from
         self._turn_told = 0, 0.0  # The latest generation, and its `turn_told_within_s`.
+        self._readers = Readers(host)
         self._threads = ReducingThreads(
-            host, self._outbox, self._reducer, self._near_misses, self._note_reduced
+            host, self._outbox, self._reducer, self._near_misses, self._readers, self._note_reduced
         )
         self._connections: dict[Channel, Connection] = {}
         self._alarms: tuple[str, ...] = ()
@@ -309,6 +312,7 @@ class Lane:
 
     async def __aenter__(self) -> Self:
         self._closed = False
+        self._stack.push_async_callback(self._readers.finish)
         self._stack.callback(self._close)  # `run` may be cancelled before it has begun.
         tasks = await self._stack.enter_async_context(asyncio.TaskGroup())
         self._stack.callback(tasks.create_task(self.run()).cancel)
@@ -430,8 +434,9 @@ class Lane:
     async def _converse(self, place: int, node: Node, number: int) -> None:
         async with asyncio.timeout(SILENCE_S):
             same_machine = await self._host.is_local(node.second_address)
+            delay = Delay(dialled_at=self._host.now())
             connection = await self._host.connect(node.second_address, threaded=True)
-        channel = Channel(place, number=number, same_machine=same_machine)
+        channel = Channel(place, number=number, same_machine=same_machine, delay=delay)
         self._outbox.channels.append(channel)
         self._connections[channel], by_lane = connection, False
         try:
@@ -462,18 +467,18 @@ class Lane:
             self._idle[channel] = waiting = asyncio.get_running_loop().create_future()
             self._hand_out()
             _, block, departure = await waiting
-            if packed := await self._packed(channel, block):
-                channel.sent_bytes += packed.size_bytes
-                overloaded = self._outbox.overloaded(self._host.now())
-                message = replace(
-                    packed.message,
-                    overloaded=overloaded,
-                    lane=self._number,
-                    tags=block.tags,
-                    values=block.values,
-                    departure=departure,
-                )
-                connection.send(message, *packed.payload)
+            with block.being_read():
+                if packed := await self._packed(channel, block):
+                    channel.sent_bytes += packed.size_bytes
+                    message = replace(
+                        packed.message,
+                        overloaded=self._outbox.overloaded(self._host.now()),
+                        lane=self._number,
+                        tags=block.tags,
+                        values=block.values,
+                        departure=departure,
+                    )
+                    connection.send(message, *packed.payload)
 
     async def _packed(self, channel: Channel, block: Block) -> Packed | None:
         """None if it must not be sent. Raw pixels are read first, and only then known to have been read in time."""
@@ -485,7 +490,7 @@ class Lane:
         try:
             async with asyncio.timeout(HUNG_AFTER_S):
                 if callable(content) and block.loan:
-                    pixels, before = await self._host.compute(content), b""
+                    pixels, before = await self._readers.compute([block], content), b""
                 elif callable(content):
                     pixels, before = await self._host.compute(partial(read_with_fingerprint, content))
                 else:
@@ -535,7 +540,8 @@ class Lane:
         channel.clock_offset_s = answers.clock_s - now
         self._outbox.hear(channel, answers.credit, now)
         self._members.learn(answers.members)
-        self._near_misses.hear(channel.node, answers, now)
+        said_after = channel.delay.said_after(answers.clock_s, channel.last_sent_at(answers.saved), now)
+        self._near_misses.hear(channel.node, answers, said_after, now)
         # Nodes hear of a measured rate one after the other, so the lane heeds only one.
         if answers.rate_hz and all(other.node >= channel.node for other in self._connections):
             self._held.raw.set_pace(answers.rate_hz, answers.pattern_frames)

@@ -5,7 +5,7 @@ arrays twice, which costs more than finding their peaks. A loan needs no hash, s
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -21,7 +21,8 @@ class Loan:
     """Pixels for `Lane.offer`, to which nobody writes until the lane has returned them. A loan is offered once.
 
     A function in place of pixels is called on another thread whenever they are needed. What it returns is lent too.
-    `on_return` is called exactly once, on the event loop, as soon as the lane needs the pixels no more.
+    `on_return` is called exactly once, on the event loop, as soon as the lane needs the pixels no more and none of its
+    threads reads them. That can be after the block was reported saved or lost.
     `intact` is for memory that other processes fill. The lane asks it on any thread after each reading of the pixels,
     and gives the block up if the answer is False.
     """
@@ -30,6 +31,8 @@ class Loan:
     on_return: Callable[[], None] | None = None
     intact: Callable[[], bool] | None = None
     offered: bool = False
+    _readers: int = field(default=0, init=False)
+    _ended: bool = field(default=False, init=False)
 
     def begin(self) -> None:
         if self.offered:
@@ -38,9 +41,20 @@ class Loan:
 
     def end(self) -> None:
         """The lane calls this. Call it yourself for a loan that you will not offer after all."""
-        on_return, self.on_return, self.pixels, self.offered = self.on_return, None, (), True
-        if on_return:
-            on_return()
+        self._ended = self.offered = True
+        if not self._readers:
+            on_return, self.on_return, self.pixels = self.on_return, None, ()
+            if on_return:
+                on_return()
+
+    def hold(self) -> None:
+        """For the lane: the pixels are about to be read, so their return waits for `let_go`."""
+        self._readers += 1
+
+    def let_go(self) -> None:
+        self._readers -= 1
+        if self._ended:
+            self.end()
 
 
 class FrameRing:

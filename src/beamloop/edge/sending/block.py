@@ -1,6 +1,7 @@
 """What a lane holds of frames that are saved or lost together, and the states that such a block passes through."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -83,6 +84,17 @@ class Block:
     def end_loan(self) -> None:
         if self.loan:
             self.loan.end()
+
+    @contextmanager
+    def being_read(self) -> Iterator[None]:
+        """Lent pixels do not return meanwhile."""
+        if self.loan:
+            self.loan.hold()
+        try:
+            yield
+        finally:
+            if self.loan:
+                self.loan.let_go()
 
     @property
     def loan_is_broken(self) -> bool:

@@ -1,9 +1,11 @@
 """What a lane knows of one connection, and of the node at its other end. No I/O."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from beamloop.edge.protocol import HEARTBEAT_S, Credit, Departure, LaneState, Shortage
+from beamloop.edge.sending.delay import Delay
 
 HOME = 0  # The first in the lane's order of preference.
 ARRIVES_S = 0.1  # What is heard from a node so soon after a block was sent says nothing of that block.
@@ -50,6 +52,7 @@ class Channel:
     kept: dict[int, None] = field(default_factory=dict)  # The node has synced these, and owes a second copy.
     heard_at: float = math.inf  # When the node last said anything.
     clock_offset_s: float = 0.0  # The node's clock, less the lane's.
+    delay: Delay = field(default_factory=Delay)
     news_serial: int = 0  # Of the latest news from the node.
     state: LaneState = field(default_factory=lambda: LaneState(0))  # As the node was last told.
 
@@ -87,6 +90,11 @@ class Channel:
         self.records.discard(ticket)
         for tickets in self.unanswered, self.overdue, self.kept:
             tickets.pop(ticket, None)
+
+    def last_sent_at(self, tickets: Iterable[int]) -> float:
+        """When the last of these unanswered blocks left."""
+        times = (self.unanswered.get(it, self.overdue.get(it, -math.inf)) for it in tickets)
+        return max(times, default=-math.inf)
 
     def owes_answer(self, ticket: int) -> bool:
         return ticket in self.unanswered or ticket in self.overdue

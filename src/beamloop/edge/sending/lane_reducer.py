@@ -63,6 +63,11 @@ class LaneReducer:
         """None while frames must be sent raw."""
         return self._reducers.get(self._using)
 
+    @property
+    def change_is_due(self) -> bool:
+        """Whether other settings are loaded. They may have come into force, with the news still on its way."""
+        return bool(self._next)
+
     def at(self, run: int, frame: int) -> Any:
         """The reducer of this frame's capture, or None."""
         return self._reducers.get(self._succession.at((run, frame)) or 0)

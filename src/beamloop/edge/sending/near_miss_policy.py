@@ -50,8 +50,9 @@ class NearMissPolicy:
         # For each node, by its place in the lane's order: when it was last heard, and whether it has room.
         self._nodes: dict[int, tuple[float, bool]] = {}
 
-    def hear(self, place: int, answers: BlockAnswers, now: float) -> None:
-        self._agent_heard_at = max(self._agent_heard_at, now - answers.agent_silent_s)
+    def hear(self, place: int, answers: BlockAnswers, said_after: float, now: float) -> None:
+        """The node gave these answers after the time `said_after`, however much later they have arrived."""
+        self._agent_heard_at = max(self._agent_heard_at, said_after - answers.agent_silent_s)
         self._nodes[place] = now, answers.room_for_near_misses
 
     def note_sender_short(self, now: float) -> None:

@@ -11,6 +11,7 @@ from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.lane_reducer import LaneReducer
 from beamloop.edge.sending.near_miss_policy import NearMissPolicy
 from beamloop.edge.sending.outbox import Outbox
+from beamloop.edge.sending.readers import Readers
 from beamloop.edge.sending.reducing import CallSharing, Reduced, reduce_blocks
 from beamloop.net.host import Host
 
@@ -28,10 +29,11 @@ class ReducingThreads:
         outbox: Outbox,
         reducer: LaneReducer,
         near_misses: NearMissPolicy,
+        readers: Readers,
         on_done: Callable[[list[tuple[Block, Outcome]]], None],
     ) -> None:
         self._host, self._outbox, self._reducer, self._near_misses = host, outbox, reducer, near_misses
-        self._on_done = on_done
+        self._readers, self._on_done = readers, on_done
         self._sharing = CallSharing(outbox.threads, outbox.held.window_s)
         self._tasks: asyncio.TaskGroup | None = None
         self._busy = 0
@@ -95,13 +97,14 @@ class ReducingThreads:
         try:
             if reducer:
                 policy, now = self._near_misses, self._host.now()
-                reducer = keeping(reducer, in_doubt=policy.in_doubt(now), has_room=policy.has_room(now))
+                in_doubt = policy.in_doubt(now) or self._reducer.change_is_due
+                reducer = keeping(reducer, in_doubt=in_doubt, has_room=policy.has_room(now))
                 if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(
                     reducer, "without_pixels"
                 ):
                     reducer = reducer.without_pixels()
                 async with asyncio.timeout(HUNG_AFTER_S):
-                    outcomes = await self._host.compute(self._call_for(now), reducer, blocks)
+                    outcomes = await self._readers.compute(blocks, self._call_for(now), reducer, blocks)
                 if rows_only:
                     outcomes = [
                         it._replace(rows_only=True) if isinstance(it, Reduced) else it for it in outcomes

@@ -1,8 +1,8 @@
 """An edge node's view of the lanes that reduce their own frames.
 
 A change is loaded only once they too have loaded it, and the old epoch grows meanwhile. The switch lies in the
-transition, so it waits for them only a moment. That is enough: its news leaves before the new epoch's first frame is
-captured. A lane that still misses it gives its rows the version that really made them, so they stay out of verdicts.
+transition, so it waits for them only a moment. That is enough: from the loading until it hears of the switch, a lane is
+in doubt and keeps what may be a hit. Its rows get the version that really made them, so they stay out of verdicts.
 """
 
 import asyncio
