@@ -376,6 +376,30 @@ def test_first_copies_that_a_new_leader_has_no_time_for_are_left_to_repair(monke
     hutch.run(story)
 
 
+def test_blanks_with_one_copy_count_no_sooner_than_hits(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(single_copies.SingleCopies, "_save_rows", lambda *_: asyncio.sleep(0))
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+        await hutch.until(lambda: hutch.captured > AHEAD[-1])
+        hutch.change()
+        await asyncio.sleep(1)
+        before = hutch.seen.results[0].edge
+        for frames in AHEAD[is_hit(AHEAD)], AHEAD[~is_hit(AHEAD)]:
+            await writers[0].keep([frame_records(frames)], apart=False)
+        hutch.world.kill(holder := writers[0]._host.name)
+        hutch.world.start(holder)
+        hutch.world.kill("store0")
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(6)
+        assert hutch.seen.results[0].edge.coverage.included == before.coverage.included
+
+    hutch.run(story)
+
+
 def test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_cannot_be_saved(monkeypatch):
     hutch = Hutch(ledgers=1)
     monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))

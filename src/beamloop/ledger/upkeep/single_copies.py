@@ -71,8 +71,8 @@ class SingleCopies:
     async def replaced_by_rows(self, single: BatchSet, *, may_have_counted: bool) -> BatchSet:
         """Save the rows of these batches on two nodes, and return the batches that must count from now on.
 
-        Those are the new batches of rows, and the batches without hits. Frames whose rows are not saved are left to
-        repair, unless a forgotten result `may_have_counted` them.
+        Those are the new batches of rows. Frames whose rows are not saved are left to repair, unless a forgotten result
+        `may_have_counted` them. Hits and blanks fare alike, or the hit rate would be wrong.
         """
         to_count, unread = single.copy(), single.copy()
         until = math.inf if may_have_counted else self._host.now() + REPLACE_FOR_S
@@ -83,8 +83,7 @@ class SingleCopies:
             unread -= BatchSet.of(portion)
             by_run = defaultdict[int, dict[BatchId, Records]](dict)
             for batch, records in portion.items():
-                if (records.rows["flags"] & RowFlag.HIT.value).any():
-                    by_run[records.run][batch] = records
+                by_run[records.run][batch] = records
             for run, tables in by_run.items():
                 if saved := await self._save_rows(run, tables.values(), save_within_s):
                     to_count.add(saved)
