@@ -41,8 +41,12 @@ def test_the_current_result_warns_of_edge_nodes_on_one_disk(monkeypatch, machine
     hutch.run(story)
 
 
-def test_batches_in_one_rack_are_counted_until_the_other_rack_has_them():
-    hutch = hutch_with(rack="aab")
+@pytest.mark.parametrize("place", ["rack", "disk"])
+def test_batches_in_one_place_are_counted_until_the_other_has_them(monkeypatch, place):
+    hutch = hutch_with(rack="aab") if place == "rack" else hutch_with(machine="aaa")
+    if place == "disk":
+        disks = hutch.world.disks
+        monkeypatch.setattr(VirtualDisk, "device", lambda it: "2@sdb" if it is disks["edge2"] else "1@sda")
 
     def count():
         return hutch.seen.head.current.edge.batches_in_one_rack

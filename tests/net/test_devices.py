@@ -5,7 +5,7 @@ import os
 import pytest
 
 from beamloop.net import devices
-from beamloop.net.devices import device_of, disk_groups, disks_of
+from beamloop.net.devices import device_of, disk_groups, disks_of, placed
 from beamloop.net.disk import FolderDisk
 
 
@@ -26,12 +26,12 @@ def mounted(tmp_path, monkeypatch):
     monkeypatch.setattr(devices, "PROCESSORS", tmp_path / "cpuinfo", raising=False)
     devices.PROCESSORS.write_text("flags : fpu avx2\n")
 
-    def mount(source):
+    def mount(source, kind="any"):
         number = "{}:{}".format(*(part(tmp_path.stat().st_dev) for part in (os.major, os.minor)))
         if not source.startswith("/") and (blocks / source).exists():
             (numbers / number).symlink_to(blocks / source)
         devices.MOUNTS.write_text(
-            f"1 0 8:1 / / rw - ext4 /dev/root rw\n2 1 {number} / {tmp_path} rw shared:1 - any {source} rw\n"
+            f"1 0 8:1 / / rw - ext4 /dev/root rw\n2 1 {number} / {tmp_path} rw shared:1 - {kind} {source} rw\n"
         )
         return tmp_path
 
@@ -78,3 +78,25 @@ def test_a_virtual_disk_shares_a_name_with_what_the_last_release_calls_it(tmp_pa
     monkeypatch.setattr(devices, "PROCESSORS", tmp_path / "cpuinfo")
     devices.PROCESSORS.write_text("flags : hypervisor\n")
     assert "vda" in devices._disks_below(tmp_path / "vda")
+
+
+@pytest.mark.parametrize(
+    ("kind", "source", "kernels", "is_shared"),
+    [
+        ("nfs4", "files.example:/export", "ab", True),
+        ("lustre", "10.0.0.1@tcp:/scratch", "ab", True),
+        ("nfs4", "127.0.0.1:/", "ab", False),
+        ("zfs", "tank/edge", "ab", False),
+        ("ext4", "sda", "ab", False),
+        ("ext4", "sda", "aa", True),
+    ],
+)
+def test_a_file_server_and_a_machine_with_two_names_are_recognised(
+    mounted, monkeypatch, tmp_path, kind, source, kernels, is_shared
+):
+    folder, named = mounted(source, kind), {}
+    monkeypatch.setattr(devices, "BOOT_ID", tmp_path / "boot_id")
+    for machine, kernel in zip(("one", "other"), kernels, strict=True):
+        devices.BOOT_ID.write_text(kernel)
+        named[machine] = placed(device_of(folder), machine)
+    assert (len({*disk_groups(named).values()}) == 1) == is_shared

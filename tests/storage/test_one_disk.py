@@ -18,7 +18,8 @@ def site_on(monkeypatch, machines, disks):
 
     def device(disk):
         (name,) = (name for name, its in site.world.disks.items() if its is disk)
-        return f"1@{disks[int(name[-1])]}"
+        disk = disks[int(name[-1])]  # A capital letter is a file server.
+        return f"the network/1@{disk}" if disk.isupper() else f"1@{disk}"
 
     monkeypatch.setattr(VirtualDisk, "device", device)
     return site
@@ -26,7 +27,7 @@ def site_on(monkeypatch, machines, disks):
 
 @pytest.mark.parametrize(
     ("machines", "disks", "is_raised"),
-    [("mm", "aa", True), ("mm", "ab", False), ("mn", "aa", False), ("mmm", "aab", False)],
+    [("mm", "aa", True), ("mm", "ab", False), ("mn", "aa", False), ("mmm", "aab", False), ("mn", "AA", True)],
 )
 def test_an_alarm_says_that_every_edge_node_is_on_one_disk(monkeypatch, machines, disks, is_raised):
     site = site_on(monkeypatch, machines, disks)
@@ -39,8 +40,9 @@ def test_an_alarm_says_that_every_edge_node_is_on_one_disk(monkeypatch, machines
     assert [alarm.partition(":")[0] for alarm in site.world.run(story())] == ["one disk"] * is_raised
 
 
-def test_every_batch_has_a_copy_on_the_other_disk_of_one_machine(monkeypatch):
-    site = site_on(monkeypatch, "mmm", "aab")
+@pytest.mark.parametrize(("machines", "disks"), [("mmm", "aab"), ("lmn", "AAb")])
+def test_every_batch_has_a_copy_on_the_other_disk(monkeypatch, machines, disks):
+    site = site_on(monkeypatch, machines, disks)
 
     async def story():
         await site.start()

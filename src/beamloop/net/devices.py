@@ -1,16 +1,23 @@
 """Which disks a folder lies on. Partitions, volumes and subvolumes of one disk are lost together.
 
-A device is named `FILE_SYSTEM@DISK+DISK`. The name means something only on its own machine.
+A device is named `SCOPE/FILE_SYSTEM@DISK+DISK`. The disks' names mean something only within the scope, which is one
+running kernel, or the network for a file server.
 """
 
 import os
 import re
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 BLOCK_DEVICES = Path("/sys/dev/block")
 MOUNTS = Path("/proc/self/mountinfo")
 PROCESSORS = Path("/proc/cpuinfo")
+# Containers share it, and clones of one image do not.
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+NETWORK_FILE_SYSTEMS = re.compile(
+    r"nfs\d?|cifs|smb3|lustre|gpfs|ceph|beegfs|panfs|wekafs|fuse\.(glusterfs|sshfs)"
+)
 # What these drivers show as several disks may be one.
 HIDING_DRIVERS = {"aacraid", "arcmsr", "hpsa", "megaraid_sas", "mpi3mr", "smartpqi", "virtio-pci"}
 _BEHIND = "behind "  # Begins the name of the one disk that such disks are taken for.
@@ -18,18 +25,19 @@ _BEHIND = "behind "  # Begins the name of the one disk that such disks are taken
 
 def device_of(folder: Path) -> str:
     """The name of the folder's file system and of the disks below it. A pool or a file server counts as one disk."""
-    number, source = folder.stat().st_dev, _mount(folder)[1]
+    number, (kind, source) = folder.stat().st_dev, _mount(folder)
+    name = f"{_scope_of(kind, source)}/{number}"
     block = _block_device(number)
     if (
         not block.exists() and Path(source).is_block_device()
     ):  # Each subvolume of btrfs has a number of its own.
         block = _block_device(Path(source).stat().st_rdev)
     if block.exists():
-        return f"{number}@{'+'.join(sorted(_disks_below(block)))}"
+        return f"{name}@{'+'.join(sorted(_disks_below(block)))}"
     pool_or_server = re.match(r"(?://)?([^/]+?):?(/|$)", source)
     if pool_or_server and source not in ("tmpfs", "shm", "overlay", "none"):
-        return f"{number}@{pool_or_server[1]}"
-    return str(number)
+        return f"{name}@{pool_or_server[1]}"
+    return f"{name}@{number}"
 
 
 def file_system_of(folder: Path) -> str:
@@ -47,6 +55,13 @@ def without_guesses(device: str) -> str:
     return "+".join(sorted(disk for disk in disks_of(device) if not disk.startswith(_BEHIND)))
 
 
+def placed(device: str, machine: str) -> str:
+    """The device of a node on the machine of this name, with names for its disks that hold across machines."""
+    scope, has_scope, _ = device.partition("@")[0].partition("/")  # Release 0.7.0 gives none.
+    places = [machine, scope] if has_scope else [machine]
+    return "@" + "+".join(f"{disk} of {place}" for disk in sorted(disks_of(device)) for place in places)
+
+
 def disk_groups(devices: Mapping[str, str]) -> dict[str, str]:
     """A name for each node's disks, which is the same for nodes that share any. Unknown devices are left out."""
     groups: list[set[str]] = []
@@ -59,6 +74,15 @@ def disk_groups(devices: Mapping[str, str]) -> dict[str, str]:
         for group in groups
         if group & disks_of(device)
     }
+
+
+def _scope_of(kind: str, source: str) -> str:
+    """A server that is reached through a tunnel on this machine has a name that other machines use for their own."""
+    if NETWORK_FILE_SYSTEMS.fullmatch(kind) and not re.match(r"(//)?(localhost|127\.|\[::1])", source):
+        return "the network"
+    with suppress(OSError):
+        return BOOT_ID.read_text().strip()
+    return os.uname().nodename
 
 
 def _block_device(number: int) -> Path:

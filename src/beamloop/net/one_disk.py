@@ -3,17 +3,20 @@
 from collections.abc import Mapping, Sequence
 
 from beamloop.config.cluster import Node, machine_of
-from beamloop.net.devices import disk_groups
+from beamloop.net.devices import disk_groups, placed
 
 ONE_DISK = "one disk:"  # The alarm and the warning begin with this.
 
 
+def disks_by_node(edges: Sequence[Node], devices: Mapping[str, str]) -> dict[str, str]:
+    """A name that nodes share if their folders lie on one disk or file server, whatever their machines are called."""
+    return disk_groups({node.name: placed(devices.get(node.name, ""), machine_of(node)) for node in edges})
+
+
 def share_one_disk(edges: Sequence[Node], devices: Mapping[str, str]) -> bool:
     """`devices` has each node's `Disk.device` by its name. A node whose device is not known may have its own."""
-    if len(edges) < 2 or len({machine_of(node) for node in edges}) > 1:
-        return False
-    groups = disk_groups({node.name: devices.get(node.name, "") for node in edges})
-    return len(groups) == len(edges) and len(set(groups.values())) == 1
+    groups = disks_by_node(edges, devices)
+    return len(groups) == len(edges) > 1 and len(set(groups.values())) == 1
 
 
 def one_disk_alarms(edges: Sequence[Node], devices: Mapping[str, str]) -> list[str]:
@@ -21,6 +24,6 @@ def one_disk_alarms(edges: Sequence[Node], devices: Mapping[str, str]) -> list[s
     if not share_one_disk(edges, devices):
         return []
     return [
-        f"{ONE_DISK} Both copies of every frame lie on one disk, as far as {machine_of(edges[0])} can tell, so they "
-        "would be lost together. Move an edge node to another disk or machine."
+        f"{ONE_DISK} Both copies of every frame lie on one disk or file server, as far as the edge nodes can tell, so "
+        "they would be lost together. Give an edge node a disk of its own."
     ]

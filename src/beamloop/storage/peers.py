@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
+from functools import lru_cache
 from typing import NoReturn
 
 import zstandard
@@ -12,7 +13,7 @@ from beamloop.config.cluster import Node, machine_of
 from beamloop.config.members import MemberList, Stage
 from beamloop.errors import BeamloopError, NotListening, Refused
 from beamloop.net.calls import Caller, Done
-from beamloop.net.devices import disks_of
+from beamloop.net.devices import disks_of, placed
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.one_disk import one_disk_alarms
@@ -129,6 +130,11 @@ class Peer:
             caller.close()
 
 
+@lru_cache(maxsize=1024)  # Each save asks this of every peer.
+def _lie_apart(device: str, machine: str, other_device: str, other_machine: str) -> bool:
+    return not disks_of(placed(device, machine)) & disks_of(placed(other_device, other_machine))
+
+
 def places_among(peers: Sequence[Peer]) -> dict[str, str]:
     devices = {peer.node.name: peer.holdings.device for peer in peers if peer.holdings}
     return places_of([peer.node for peer in peers], devices)
@@ -184,14 +190,14 @@ class Peers:
     def separation(self, peer: Peer) -> tuple[bool, ...]:
         """The greater it is, the less likely the peer is to fail together with this node.
 
-        Nodes on one machine go by their disks.
+        Disks decide last, since two machines may share a file server, or be one under two names.
         """
         racks_differ, machines_differ = self._separations[peer.node.name]
         device = peer.holdings.device if peer.holdings else ""
         return (
             racks_differ,
             machines_differ,
-            machines_differ or not disks_of(device) & disks_of(self._space.device),
+            _lie_apart(device, machine_of(peer.node), self._space.device, machine_of(self._node)),
         )
 
     def answering(self) -> list[tuple[Node, Holdings]]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node, machine_of
 from beamloop.model.records import Kind
 from beamloop.model.results import Result
-from beamloop.net.one_disk import ONE_DISK, one_disk_alarms
+from beamloop.net.one_disk import ONE_DISK, disks_by_node, one_disk_alarms
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import held_apart, held_twice
 from beamloop.storage.placement import racks_of
@@ -30,20 +30,27 @@ class CopyPlaces:
         self._devices |= {name: held.device for name, held in holdings.items()}
         self._warnings = one_disk_alarms(edges, self._devices)
         self._batches_in_one_rack = UNSET
-        racks = racks_of(edges)
-        is_one_machine = len({(machine_of(node), node.rack) for node in edges}) == 1
-        if is_one_machine or len(set(racks.values())) < 2:
+        if not (ways := self._ways_to_lie_apart(edges)):
             return
         batches = {name: held.batches for name, held in holdings.items()}
         archived = BatchSet.union(held.archived for held in holdings.values())
-        together = held_twice(batches.values()) - held_apart(batches, racks) - archived
+        twice = held_twice(batches.values()) - archived
+        together = BatchSet.union(twice - held_apart(batches, places) for places in ways)
         count = len(of_streams(together, lambda stream: stream_kind(stream) == Kind.FRAMES))
         self._batches_in_one_rack = count
         if count:
             self._warnings.append(
-                f"{ONE_RACK} Both copies of {count:,} batches of frames lie in one rack or machine, and would be "
-                "lost with it. They are copied to another as soon as an edge node there answers and has room."
+                f"{ONE_RACK} Both copies of {count:,} batches of frames lie in one rack, machine or disk, and would "
+                "be lost with it. They are copied to another as soon as an edge node there answers and has room."
             )
+
+    def _ways_to_lie_apart(self, edges: Sequence[Node]) -> list[dict[str, str]]:
+        """Each node's rack, and each node's disk, as far as the cluster is known to have several of them."""
+        disks = disks_by_node(edges, self._devices)
+        ways = [{node.name: disks.get(node.name, node.name) for node in edges}] * (len({*disks.values()}) > 1)
+        if len({(machine_of(node), node.rack) for node in edges}) > 1:
+            ways.append(racks_of(edges))
+        return [places for places in ways if len({*places.values()}) > 1]
 
     def shown_in(self, result: Result, *, is_current: bool) -> Result:
         """This is news of the present, so an earlier epoch's result loses it."""
