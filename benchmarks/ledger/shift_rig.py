@@ -253,7 +253,9 @@ def write_cluster_file(file, rate_hz, store, workers=0):
     address = next(addresses := free_addresses())
     cluster = Cluster(
         DetectorConfig("detector.geom", rate_hz),
-        InstrumentConfig(address, address, {"jet_um": KnobConfig((0.0, 1e6))}, counter_lag_s=0.0),
+        InstrumentConfig(
+            address, address, {"jet_um": KnobConfig((0.0, 1e6))}, readback_lag_s=0.0, counter_lag_s=0.0
+        ),
         IndexingConfig("protein.cell"),
         local_nodes(counts, addresses, threads=1),
         store=StoreConfig(store),

@@ -154,7 +154,9 @@ def make_cluster(folder, kind):
     (folder / "tiny.geom").write_text(GEOMETRY)
     cluster = Cluster(
         DetectorConfig("tiny.geom", RATE_HZ),
-        InstrumentConfig(address, address, {"jet_um": KnobConfig((-10.0, 10.0))}, counter_lag_s=0.0),
+        InstrumentConfig(
+            address, address, {"jet_um": KnobConfig((-10.0, 10.0))}, readback_lag_s=0.0, counter_lag_s=0.0
+        ),
         IndexingConfig("none"),
         local_nodes({"store": 3 if kind == "etcd" else 1, "agent": 2, "edge": 3}, addresses),
         store=StoreConfig(kind),

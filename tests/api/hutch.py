@@ -92,7 +92,8 @@ class Hutch(Beamline):
         super().__init__(folder, apis)
         address = free_address()
         self.cluster = replace(
-            self.cluster, instrument=InstrumentConfig(address, address, KNOBS, counter_lag_s=0.0)
+            self.cluster,
+            instrument=InstrumentConfig(address, address, KNOBS, readback_lag_s=0.0, counter_lag_s=0.0),
         )
         self.instrument, self.map, self.shown = Instrument(), EpochMap(), lambda result: result
         self.answering, self.hanging = True, False

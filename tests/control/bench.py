@@ -166,7 +166,9 @@ class Bench:
             "dilution": KnobConfig((0.1, 64.0), lag_s=0.2),
             "sample": KnobConfig(lag_s=0.5),
         } | (more_knobs or {})
-        config = InstrumentConfig("instrument:1", "instrument:1", knobs, **instrument)
+        config = InstrumentConfig(
+            "instrument:1", "instrument:1", knobs, **{"readback_lag_s": 0.0, **instrument}
+        )
         nodes = [Node("store0", "store", "store0:1")]
         nodes += [Node(f"agent{n}", "agent", f"agent{n}:1") for n in range(agents)]
         nodes += [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(edges)]

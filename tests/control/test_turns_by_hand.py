@@ -220,7 +220,7 @@ def test_a_rejection_does_not_call_silent_knobs_moved_by_hand():
 
 
 def test_a_stop_that_withdraws_a_request_to_a_person_says_what_frames_count_as():
-    bench = Bench(more_knobs={"nozzle": KnobConfig(manual=True, start="A")})
+    bench = Bench(more_knobs={"nozzle": KnobConfig(lag_s=0.0, manual=True, start="A")})
 
     async def story():
         await bench.send(set={"nozzle": "B"})

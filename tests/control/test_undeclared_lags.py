@@ -26,9 +26,23 @@ def test_a_counter_pv_gets_no_default_lag():
         instrument_from('counter_pv = "images"')
 
 
-def test_knobs_that_change_the_sample_or_its_flow_need_a_lag():
+@pytest.mark.parametrize(
+    ("text", "lag_s"),
+    [
+        ("knobs.jet_um = {}", 0.1),
+        ("knobs.jet_um = {}\nreadback_lag_s = 0", 0),
+        ('knobs.sample = { manual = true, start = "a" }', 0),
+    ],
+)
+def test_a_readbacks_lag_is_0_only_if_that_is_written(text, lag_s):
+    written = msgspec.toml.encode(instrument_from(text))
+    assert msgspec.toml.decode(written, type=InstrumentConfig).readback_lag_s == lag_s
+
+
+def test_only_knobs_that_are_known_to_act_at_once_need_no_lag():
     flowing = ("dilution", "sample", "Sample", "flow_ul_min", "sample_flow", "pump_flow", "ligand_mm")
-    others = ("jet_um", "distance_mm", "sample_x", "overflow", "pump_delay_ps", "pump_energy_uj")
+    flowing += ("ph", "temperature", "pressure", "overflow", "salt_um", "mixing_delay_ms", "valve")
+    others = ("jet_um", "distance_mm", "sample_x", "photon_ev", "pump_delay_ps", "pump_energy_uj")
     assert (
         instrument_from("".join(f"knobs.{name} = {{}}\n" for name in flowing + others)).knobs_lacking_a_lag
         == flowing

@@ -26,12 +26,13 @@ REDUCTION_KNOBS = (
     RELOAD,
 )
 ALIGNMENT_KNOBS = ("distance_mm", "dilution", "jet_um")  # Unless their `alignment` says otherwise.
-DEFAULT_COUNTER_LAG_S = 0.25
 FLOAT32_STEP = 2.0**-23  # Between neighbouring numbers, relative to their size.
-# A knob with one of these words in its name changes what flows to the jet, so the beam sees its effect later.
-# "pump" is not among them, since it usually means the laser of a pump-probe experiment.
-_FLOW_WORDS = frozenset(
-    {"buffer", "concentration", "dilution", "flow", "flowrate", "ligand", "mixing", "substrate"}
+DEFAULT_COUNTER_LAG_S, DEFAULT_READBACK_LAG_S = 0.25, 0.1  # Both add to the age of every result.
+# Positions, timing and light. A length alone does not tell, since `ligand_mm` is a concentration.
+_PROMPT_KNOB = re.compile(
+    r"(\w+_)?[xyz](_(nm|um|mm))?|(jet|nozzle|chip|stage|slit)_(nm|um|mm)|well"
+    r"|delay|\w+_(fs|ps|ns)"
+    r"|photon_ev|transmission|attenuation|(pump|laser)_(energy_)?(nj|uj|mj)"
 )
 _DETECTOR_KNOB = re.compile(r"distance_mm|(detector|det|camera_length|clen)(_\w+)?")
 # A delay in longer units, or of something else, may be a mixer's, which moves the nozzle.
@@ -67,9 +68,10 @@ class KnobConfig(Section, frozen=True):
     tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001
     """Readbacks that are closer than this count as one position. Set it above the encoder's noise."""
     lag_s: Seconds | None = None
-    """The time from the end of a move until the beam sees its effect. It is 0 unless you give it, but `sample` requires
-    it, as does any knob with one of these words in its name: buffer, concentration, dilution, flow, flowrate, ligand,
-    mixing, substrate. Without it, the agent rejects moves of such a knob, and waits 60 s after a turn by hand."""
+    """The time from the end of a move until the beam sees its effect. Only a knob that is known to act at once
+    may leave it out: one that moves the detector, a position (`jet_um`, `sample_x`, `stage_y_mm`, `well`), a laser's
+    delay (`delay`, `*_fs`, `*_ps`, `*_ns`), `photon_ev`, `transmission`, `attenuation` or `pump_uj`. Without it, the
+    agent rejects moves of any other knob, and waits 60 s after a turn by hand."""
     pv: str | None = None
     """The name of the EPICS motor record that moves the knob. Without it, the gateway at `motors` moves the knob."""
     stall_s: Seconds = 0.8
@@ -135,9 +137,9 @@ def leeway(size: Any, tolerance: Any = 0.0) -> Any:
     return tolerance + (abs(size) < 1 / FLOAT32_STEP) * abs(size) * FLOAT32_STEP
 
 
-def _sets_flow(knob: str) -> bool:
-    """`sample` counts only as a whole name, since one such as `sample_x` is a stage's."""
-    return knob.lower() == "sample" or not _FLOW_WORDS.isdisjoint(re.findall("[a-z]+", knob.lower()))
+def _acts_at_once(name: str, knob: KnobConfig) -> bool:
+    """Whether that is known of it. Any other knob may act on the sample before that reaches the beam."""
+    return knob.kind == "detector" or usual_kind(name) != "jet" or bool(_PROMPT_KNOB.fullmatch(name.lower()))
 
 
 def _with_upset_of_its_kind(name: str, knob: KnobConfig) -> KnobConfig:
@@ -154,9 +156,10 @@ class InstrumentConfig(Section, frozen=True):
     """Where the gateway that moves the knobs answers, as `host:port`."""
     knobs: dict[str, KnobConfig] = {}
     """The knobs, by name. One that is called `distance_mm` replaces the geometry's camera length."""
-    readback_lag_s: Seconds = 0.0
-    """How old a knob's readback can be. A knob with a `pv` requires it. The agent also times a gateway's last 16 moves,
-    and uses the longest lag that it finds, up to 2 s beyond the one in force."""
+    readback_lag_s: Seconds = math.nan
+    """How old a knob's readback can be. It is 0.1 for a gateway's knobs unless you give it, and a knob with a `pv`
+    requires it. The agent also times a gateway's last 16 moves, and uses the longest lag that it finds, up to 2 s
+    beyond the one in force."""
     counter_lag_s: Seconds = math.nan
     """How old a reading of the frame counter can be, including one exposure. It is 0.25 unless you give it, and
     `counter_pv` requires it."""
@@ -190,11 +193,12 @@ class InstrumentConfig(Section, frozen=True):
 
     @property
     def knobs_lacking_a_lag(self) -> tuple[str, ...]:
-        """The knobs that change the sample or its flow, and have no `lag_s`. The agent refuses to move them.
+        """The knobs that may act late, and have no `lag_s`. The agent refuses to move them.
 
         The cluster file is not refused for them, since one of an earlier release must still open its data.
         """
-        return tuple(name for name, knob in self.knobs.items() if knob.lag_s is None and _sets_flow(name))
+        knobs = self.knobs.items()
+        return tuple(name for name, knob in knobs if knob.lag_s is None and not _acts_at_once(name, knob))
 
     def declared_upset_s(self, name: str) -> float | None:
         """How long a move of this knob or reduction setting can upset the jet. None if only a measurement can tell."""
@@ -216,10 +220,13 @@ class InstrumentConfig(Section, frozen=True):
             raise ValueError("`counter_pv` needs `counter_lag_s`: the PV's update period, plus one exposure")
         if math.isnan(self.counter_lag_s):
             msgspec.structs.force_setattr(self, "counter_lag_s", DEFAULT_COUNTER_LAG_S)
-        if not self.readback_lag_s and any(knob.pv for knob in self.knobs.values()):
+        if not self.readback_lag_s > 0 and any(knob.pv for knob in self.knobs.values()):
             raise ValueError(
                 "a knob with a `pv` needs `readback_lag_s`: the controller's idle polling period"
             )
+        if math.isnan(self.readback_lag_s):
+            is_read_back = any(not knob.manual for knob in self.knobs.values())
+            msgspec.structs.force_setattr(self, "readback_lag_s", DEFAULT_READBACK_LAG_S * is_read_back)
         for name, knob in self.knobs.items():
             if name in REDUCTION_KNOBS:
                 raise ValueError(f"{name} is a reduction setting. Give the knob another name")
