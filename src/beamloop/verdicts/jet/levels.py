@@ -20,6 +20,7 @@ from beamloop.verdicts.counts.loss import Delivery
 from beamloop.verdicts.counts.outcomes import RESOLUTION_WANDER, Crystals, Outcomes
 from beamloop.verdicts.counts.rates import hit_rate, yield_from
 from beamloop.verdicts.counts.screened import Recovered
+from beamloop.verdicts.counts.stand_ins import stand_in_factors
 from beamloop.verdicts.counts.strata import Profile, exposures, mix_of
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.jet.beliefs import SHAPELESS_WEIGHT, UNTAUGHT_WEIGHT, Beliefs, Prior
@@ -302,13 +303,13 @@ def _shares(counts: Counts) -> Series:
 
 @dataclass
 class _Mean:
-    """Every frame counts alike."""
+    """Every captured frame counts alike."""
 
     stretch: Stretch
     upset_s: float = 0.0
 
     def fading(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
-        return np.ones(len(trials)), np.inf
+        return stand_in_factors(self.stretch.tallies), np.inf
 
     factors = fading
 
