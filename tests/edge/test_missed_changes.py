@@ -2,16 +2,18 @@
 
 import asyncio
 import math
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
-from beamloop.control.reduction import LoadReduction
+from beamloop.control.reduction import LoadReduction, Reduction, ReductionLoading
 from beamloop.edge.protocol import BlockAnswers
 from beamloop.edge.sending.delay import Delay
 from beamloop.edge.sending.holdings import Holdings
 from beamloop.edge.sending.near_miss_policy import NearMissPolicy
 from beamloop.edge.settings.reduction import LiveReducer
+from beamloop.net.calls import Caller
 from tests.control.bench import read_decisions
 from tests.control.test_reduction import Hutch
 from tests.edge.test_edits import connect
@@ -133,18 +135,37 @@ def test_a_lane_or_rack_that_is_cut_off_from_all_others_stores_no_hit_as_a_blank
 
 
 @pytest.mark.parametrize("delay_s", [0.3, 0.8, 1.5])
-def test_a_lane_that_hears_late_of_a_lower_threshold_stores_no_hit_as_a_blank(site, delay_s):
+def test_a_lane_that_hears_late_of_a_lower_threshold_stores_no_hit_as_a_blank(site, monkeypatch, delay_s):
     hutch = (it := site("abc")).hutch
+    monkeypatch.setattr(NearMissPolicy, "has_room", lambda *_: False)  # A slow path fills its queue.
 
     async def story():
         await it.start()
-        for step in range(1, 4):  # A sudden delay would close the connections.
-            hutch.world.network.extra_delay_s["lane"] = delay_s * step / 3
-            await asyncio.sleep(2)
+        arrival = hutch.world.network.arrival
+        monkeypatch.setattr(
+            hutch.world.network, "arrival", lambda *its: arrival(*its) + delay_s * (its[1] == "lane")
+        )
+        await asyncio.sleep(3)
         await hutch.change(set={"min_peaks": 6})
         it.offer(spotted())
         await it.lane.flush()
         assert it.rows()[0]["n_peaks"] == 16
+
+    hutch.run(story)
+
+
+def test_a_lane_stops_expecting_a_change_that_was_given_up(site):
+    hutch = (it := site("abc")).hutch
+
+    async def story():
+        await it.start()
+        with closing(Caller(hutch.world.host("asker"), hutch.cluster.nodes("edge")[0].address)) as caller:
+            request = LoadReduction(Reduction({"min_peaks": 6.0}, order=99), use=False)
+            await caller.call(request, ReductionLoading, timeout_s=5)
+        await asyncio.sleep(5)
+        assert it.lane._reducer.change_is_due
+        await asyncio.sleep(hutch.cluster.instrument.move_timeout_s)
+        assert not it.lane._reducer.change_is_due
 
     hutch.run(story)
 

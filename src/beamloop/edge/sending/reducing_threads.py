@@ -61,7 +61,8 @@ class ReducingThreads:
     def _take(self, allowed: float) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, outbox = self._host.now(), self._outbox
-        threads, share = math.ceil(allowed), (self._busy + 1) / allowed
+        # One thread always works, however small the lane's share, since a frame that it leaves is never counted.
+        threads, share = math.ceil(allowed), (self._busy + 1) / allowed if self._busy else 0.0
         if self._reducer.reducer is None or not (first := outbox.take_to_reduce(now, share)):
             return []
         blocks, most = (
@@ -97,8 +98,11 @@ class ReducingThreads:
         try:
             if reducer:
                 policy, now = self._near_misses, self._host.now()
-                in_doubt = policy.in_doubt(now) or self._reducer.change_is_due
-                reducer = keeping(reducer, in_doubt=in_doubt, has_room=policy.has_room(now))
+                # The near misses of a change that is due may be the next epoch's hits, so they give way to none.
+                is_due = self._reducer.change_is_due
+                reducer = keeping(
+                    reducer, in_doubt=policy.in_doubt(now) or is_due, has_room=policy.has_room(now) or is_due
+                )
                 if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(
                     reducer, "without_pixels"
                 ):

@@ -75,6 +75,7 @@ class LiveReducer:
         self._coming: tuple[int, Loaded] | None = (
             None  # The order of a command under way, and what it has loaded.
         )
+        self._given_up_at, self._move_timeout_s = math.inf, cluster.instrument.move_timeout_s  # That command.
         self._unreadable = self._lacks = ""  # Why the files, and why the stored setup, gave no reducer.
         self._patient_until = -math.inf
         self._starting_until = math.inf
@@ -171,6 +172,11 @@ class LiveReducer:
                     )
                 self.rate_hz = request.rate_hz or self._declared_hz
                 self.in_force.hear(wanted)
+                if (
+                    self._coming and self._host.now() > self._given_up_at
+                ):  # Lanes must not expect it for ever.
+                    self._coming = None
+                    self._announce()
                 await self.followers.followed()
         return self._report(wanted) if request.use else ReductionLoading(None)
 
@@ -239,6 +245,7 @@ class LiveReducer:
         ):
             kept = Loaded(_digest_of(present), present, self._own.unused_clen_mm if self._own else None)
         self._coming = wanted.order, (loaded := await self._files.load(wanted, kept))
+        self._given_up_at = self._host.now() + self._move_timeout_s
         self._announce()
         await self.followers.followed()
         return loaded
