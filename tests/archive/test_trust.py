@@ -147,6 +147,21 @@ def test_archived_pixels_are_trimmed_when_another_program_has_filled_the_disk():
     assert not site.lost
 
 
+def test_no_rows_are_deleted_on_a_full_disk_where_deleting_frees_nothing(monkeypatch):
+    site = Site(edges=2, archives=2, hit_bytes=4000, disk_gib=8 / 1024)
+
+    async def story():
+        await site.start()
+        await site.beam(2)
+        await asyncio.sleep(3)
+        for node in site.edges:
+            monkeypatch.setattr(site.world.disks[node.name], "free_bytes", lambda: 0)
+        await asyncio.sleep(5)
+
+    site.world.run(story())
+    assert site.fewest_copies(whole=False) == 2
+
+
 def test_the_backlog_is_not_0_while_an_edge_node_is_silent():
     site = Site(edges=4, archives=2)
 

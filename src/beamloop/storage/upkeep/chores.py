@@ -1,8 +1,8 @@
 """A log's chores, off the path that saves: indexes and parity, trimming, and coming back from damage and disk errors.
 
-A segment is removed only after what is kept of it is durable in another, unless the disk has no room for that and the
-archive holds it twice. Pixels are left out only if the archive has just said that it holds them twice. Rows, peaks,
-outcomes and stored files are never left out, so results can be rebuilt, and shed hits indexed, without the link.
+A segment is removed only after what is kept of it is durable in another. Pixels are left out only if the archive has
+just said that it holds them twice. Rows, peaks, outcomes and stored files are never left out, so results can be
+rebuilt, and shed hits indexed, without the link.
 """
 
 import asyncio
@@ -160,6 +160,11 @@ class Upkeep:
             group = [part for part in parts if isinstance(part, Segment)]
             if parts and not group:
                 await self._volumes.load(self._trim_from // files.VOLUME_PLACES)
+            if group and log.space.free_bytes < _room_to_trim(group):
+                # Something else has filled the disk. Parity can be worked out again, and leaves room to trim one.
+                for segment in group:
+                    await self._host.offload(self._host.disk.remove, files.parity_name(segment.name))
+                group = [min(group, key=lambda one: _room_to_trim([one]))]
             if not group or not await self._rewrite(group, pixels=False):
                 return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
@@ -222,13 +227,6 @@ class Upkeep:
         kept = log.batches | read
         if not all(segment in log.segments and segment.withheld <= kept for segment in old):
             return False
-        if (
-            not pixels
-            and log.space.free_bytes < 2 * sum(map(len, packed)) + PAGE_BYTES
-            and read <= self.archived
-        ):
-            # Something else has filled the disk. The archive's copies stand in until the new file is written.
-            await self._replace(old, [])
         name = log.new_name(files.place_of(old[0].name))
         new = (
             [await self._host.offload(files.write, disk, name, chain.from_iterable(map(parse_all, packed)))]
@@ -260,6 +258,11 @@ async def _each(work: Callable[[Segment], Awaitable[T]], segments: Sequence[Segm
                 raise result
             results.append(result)
     return results
+
+
+def _room_to_trim(segments: Sequence[Segment]) -> int:
+    """For what is kept of them, with its index and parity."""
+    return 2 * sum(one.size_bytes - one.pixel_bytes for one in segments) + PAGE_BYTES
 
 
 def _pack(batches: Sequence[Batch], archived: BatchSet) -> bytes:
