@@ -88,6 +88,37 @@ def test_near_misses_leave_the_second_half_of_the_disk_to_hits(it, threads, monk
     it.hutch.run(story)
 
 
+def test_near_misses_leave_the_second_half_of_the_partners_disk_to_hits(it, monkeypatch):  # noqa: F811
+    it.hutch.edits = {"min_peaks": 20}
+    writers, create = [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+
+    async def story():
+        await it.start()
+        (own,) = (writer._log.space for writer in writers if writer._host.name == "edge0")
+        monkeypatch.setattr(Space, "pinned_share", property(lambda space: 0.1 if space is own else 0.6))
+        await asyncio.sleep(1)
+        assert await fate(it, spotted()) == "not kept"
+
+    it.hutch.run(story)
+
+
+def test_near_misses_give_way_to_hits_on_a_narrow_network(it, monkeypatch):  # noqa: F811
+    it.hutch.edits = {"min_peaks": 20}
+    noise = np.random.default_rng(0).poisson(2.0, (50, 128, 128)).astype(np.uint16)
+    rich = spotted() + np.roll(spotted(), (9, 14), (1, 2))
+
+    async def story():
+        await it.start()
+        it.hutch.world.network.narrow.update(dict.fromkeys(EDGES, 150_000))
+        for number in range(1500):
+            it.offer(np.roll(spotted() if number % 10 else rich, number, 2) + noise[number % 50])
+            await asyncio.sleep(0.01)
+        assert set(range(0, 1000, 10)) <= set(it.saved)
+
+    it.hutch.run(story)
+
+
 def test_a_lane_that_is_cut_off_leaves_most_of_its_memory_to_hits(it):  # noqa: F811
     """All these frames would not fit. Every tenth is a hit."""
     it.hutch.edits = {"min_peaks": 20}

@@ -79,7 +79,6 @@ OVERLOAD_LASTS_S = 2.0
 BEAT_S = HEARTBEAT_S / 5
 NARROW_ALARM_AFTER_S = 3.0
 DISKS_SHORT_LASTS_S = 2.0  # A moment without a late save must not let a lane's whole window of raw blocks in.
-NEAR_MISSES_UP_TO = 0.5  # Of the room for pixels. Beyond it, what is not yet archived may grow only by hits.
 RETURNED_WITHIN_S = 0.7  # Rows share slow disks with pixels, and fewer raw blocks would not speed them.
 
 
@@ -261,7 +260,7 @@ class Edge:
                 self._wide_at = now
             elif now > self._wide_at + HEARTBEAT_S:  # The archive's fetches share that network.
                 self._storage.log.precedence.note_shortage()
-            self._live.room_for_near_misses = self._storage.log.space.pinned_share < NEAR_MISSES_UP_TO
+            self._live.room_for_near_misses = self.copies.room_for_near_misses
             state = self.trouble, terms.shortage, terms.late, terms.crowded
             if terms.sync_s > before_s + QUICK_S or state != told or now >= told_at + HEARTBEAT_S:
                 told, told_at = state, now

@@ -213,7 +213,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     ring: RingHeight | None = None  # The latest that it knows of. Only on connecting.
     generation_age_s: float = 0.0  # For so long the node has known the generation of its `news`.
     agent_silent_s: float = 0.0  # For so long the node has heard no agent. 0 too if the cluster has none.
-    room_for_near_misses: bool = True  # Its disk can take them without harm to hits.
+    room_for_near_misses: bool = True  # Its disks and network can take them without harm to hits.
 
 
 class CloseToLanes(Message, frozen=True):

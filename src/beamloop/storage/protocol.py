@@ -253,6 +253,7 @@ class Holdings(Message, frozen=True, omit_defaults=True):
     spare_bytes: float = math.inf  # What it can still take before it trims.
     pixels_lost: BatchSet | None = None  # As the archive has lately said. None if it has not.
     pixels_lost_before: BatchSet | None = None  # In that case, as it last said, however long ago.
+    only_for_hits: bool = False  # Its disk has no room to spare for near misses.
 
 
 class AskEarlier(Message, frozen=True):

@@ -69,6 +69,12 @@ class SecondCopies:
         return bool(self._soon or self._later) and not self._writer.lacks_only_processors
 
     @property
+    def room_for_near_misses(self) -> bool:
+        """Whether both disks and the network between them can take near misses without harm to hits."""
+        is_crowded = self._later and self._writer.narrow and self.waiting
+        return not (is_crowded or self._writer.disks_only_for_hits)
+
+    @property
     def save_bytes(self) -> float:
         """The bytes of pixels that one `save` should be given. Rows may have to cross the network behind them."""
         if self.deferring:

@@ -308,6 +308,7 @@ class Storage:
             takes_rows=self.log.takes_rows,
             narrow=self.writer.narrow,
             expands=True,
+            only_for_hits=self.log.space.only_for_hits,
             deferred=self.writer.deferred,
             under_way=self.writer.under_way,
             alone=self.repair.alone,

@@ -15,6 +15,7 @@ MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
 # The room that new pixels leave for rows. It is this share of the disk, but at least those bytes or a quarter.
 ROWS_SHARE, LEAST_ROWS_BYTES = 1 / 32, 64 << 20
+NEAR_MISSES_UP_TO = 0.5  # Of the room for pixels. Beyond it, what is not yet archived may grow only by hits.
 TREND_S = 10.0
 MOST_TIME_LEFT_S = 30 * 86400.0
 
@@ -76,6 +77,11 @@ class Space:
     def pinned_share(self) -> float:
         """The share of the space for pixels that trimming could not free."""
         return self._pinned[-1][1] / max(self._pixels_bytes, 1) if self._pinned else 0.0
+
+    @property
+    def only_for_hits(self) -> bool:
+        """Whether near misses would take room that hits may need."""
+        return self.pinned_share >= NEAR_MISSES_UP_TO
 
     @property
     def time_left_s(self) -> float:

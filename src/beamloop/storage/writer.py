@@ -26,7 +26,7 @@ from beamloop.storage.commit_times import LATELY_S
 from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
-from beamloop.storage.protocol import AskPulse, Pulse
+from beamloop.storage.protocol import AskPulse, Holdings, Pulse
 from beamloop.storage.rate_meter import PACE_OVER_S, RateMeter
 from beamloop.storage.signatures import marked, short_signature, signed
 from beamloop.storage.streams import new_stream
@@ -135,9 +135,18 @@ class Writer:
     @property
     def sync_s(self) -> float:
         """What the slower of a batch's two syncs takes, however small the batch is."""
-        first = [self._peers.by_name[name].holdings for name in self._peers.partners()[:1]]
-        own_s = self._log.times.sync_alone_s(self._host.now())
-        return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
+        own_s, partner = self._log.times.sync_alone_s(self._host.now()), self._partners_holdings
+        return max(own_s, partner.sync_s if partner else 0.0)
+
+    @property
+    def disks_only_for_hits(self) -> bool:
+        """Whether either of a batch's two disks has no room to spare for near misses."""
+        partner = self._partners_holdings
+        return self._log.space.only_for_hits or bool(partner and partner.only_for_hits)
+
+    @property
+    def _partners_holdings(self) -> Holdings | None:
+        return next((self._peers.by_name[name].holdings for name in self._peers.partners()), None)
 
     def close(self) -> None:
         """Stop asking partners why their copies are late."""
