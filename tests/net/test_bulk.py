@@ -1,7 +1,11 @@
 """Connections whose bytes another thread handles, and payloads that carry their own checksums."""
 
 import asyncio
+import errno
+import itertools
+import os
 import socket
+import struct
 import threading
 import time
 from contextlib import closing
@@ -180,3 +184,36 @@ def test_a_bulk_call_s_time_begins_when_those_before_it_are_answered():
                 return [type(it) for it in await asyncio.gather(*calls, return_exceptions=True)]
 
     assert world.run(story()) == [Unreachable, EchoForTest, EchoForTest, Unreachable]
+
+
+@pytest.mark.parametrize("failing", [1, 2, 3, 4])
+def test_a_connection_that_lacks_descriptors_is_closed(monkeypatch, failing):
+    compiled.load()
+    calls, eventfd = itertools.count(1), os.eventfd
+
+    def scarce(*arguments):
+        if next(calls) == failing:
+            raise OSError(errno.EMFILE, "Too many open files")
+        return eventfd(*arguments)
+
+    async def story():
+        near, far = socket.socketpair()
+        monkeypatch.setattr(os, "eventfd", scarce)
+        with near, far:
+            with pytest.raises(OSError, match="Too many"):
+                BulkConnection("peer", Channel(near))
+            far.settimeout(5)
+            assert far.recv(1) == b""
+
+    asyncio.run(story())
+
+
+def test_nothing_is_written_behind_a_packet_that_was_cut_short():
+    compiled.load()
+    near, far = socket.socketpair()
+    with near, far:
+        channel = Channel(near)
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", 0, 50_000))
+        assert not compiled.loops.sending(channel, [memoryview(bytes(20_000_000))])()
+        far.recv(20_000_000)
+        assert not compiled.loops.sending(channel, [memoryview(b"next")])()

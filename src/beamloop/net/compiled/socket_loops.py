@@ -29,11 +29,12 @@ from beamloop.net.compiled.workers import OWN, Call
 _STEP_BYTES = 256 << 10  # The checksum is taken of so much at a time, while it is still in the cache.
 _HUGE_FROM_BYTES = 4 << 20  # As numpy does, since a page fault costs far more than the copy of its page.
 _CHANNEL, _WHOLE, _SELF_CHECKED, _MOST_BODY, _MOST_PAYLOAD, _REST, _CHECKSUM, _HEADER = range(OWN, OWN + 8)
-_EINTR, _HUGE = errno.EINTR, mmap.MADV_HUGEPAGE
+_EINTR, _HUGE, _WRITING = errno.EINTR, mmap.MADV_HUGEPAGE, int(socket.SHUT_WR)
 _ALL, _QUIET, _MORE = int(socket.MSG_WAITALL), int(socket.MSG_NOSIGNAL), int(socket.MSG_MORE)
 
 _recv = ExternalFunction("recv", intp(intc, intp, intp, intc))
 _send = ExternalFunction("send", intp(intc, intp, intp, intc))
+_shutdown = ExternalFunction("shutdown", intc(intc, intc))
 _madvise = ExternalFunction("madvise", intc(intp, intp, intc))
 _libc = ctypes.PyDLL(None)  # Its functions keep the GIL.
 _malloc = from_library(_libc, "malloc", intp(intp))
@@ -101,6 +102,8 @@ def _send_all(call: int, _: int, __: int, ___: int) -> int:
     own = words_at(call + 8 * OWN)
     for span in range(1, own[1] + 1):
         if not _move_all(own[0], own[2 * span], own[2 * span + 1], WRITE if span < own[1] else WRITE_LAST):
+            # The next call must not go on in the middle of this packet.
+            _shutdown(intc(words_at(own[0])[SOCKET]), intc(_WRITING))
             return 0
     return 1
 

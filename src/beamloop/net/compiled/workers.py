@@ -10,6 +10,7 @@ import threading
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from typing import Any, TypeVar
 
 import numpy as np
@@ -69,13 +70,15 @@ class Worker:
     def __init__(self, name: str, at_end: Callable[[], None] = lambda: None) -> None:
         """The thread calls `at_end` once it has been stopped."""
         self._ring, self._given = array("q", [0] * RING_CALLS), 0
-        self._wake, self._done = (
-            os.eventfd(0, os.EFD_CLOEXEC),
-            os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK),
-        )
         self._calls: deque[tuple[Any, Callable[[Any], None]]] = deque()
         self._stopped = False
-        threading.Thread(target=self._work, args=[at_end], name=name, daemon=True).start()
+        with ExitStack() as undo:
+            self._wake = os.eventfd(0, os.EFD_CLOEXEC)
+            undo.callback(os.close, self._wake)
+            self._done = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+            undo.callback(os.close, self._done)
+            threading.Thread(target=self._work, args=[at_end], name=name, daemon=True).start()
+            undo.pop_all()
 
     def __len__(self) -> int:
         """The calls of whose end the event loop has not heard yet."""

@@ -12,6 +12,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
@@ -23,7 +24,7 @@ from beamloop.net.host import Digest
 from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
 from beamloop.net.transport.pacing import Pacer
-from beamloop.net.transport.sockets import AT_ONCE_BYTES, path_is_free, undelivered_bytes
+from beamloop.net.transport.sockets import AT_ONCE_BYTES, moved_bytes, path_is_free, undelivered_bytes
 from beamloop.net.transport.stream import MAX_WAITING_BYTES, MAX_WAITING_PACKETS
 
 log = logging.getLogger(__name__)
@@ -61,8 +62,17 @@ class BulkConnection:
         self._is_checking, self._reads_ahead = False, 1
         self._thread = ThreadPoolExecutor(1, f"digest {peer}")  # It starts only if it is needed.
         self._other_has_ended = threading.Lock()
-        self._reader = Worker(f"read {peer}", self._close_if_last)
-        self._writer = Worker(f"write {peer}", self._after_last_write)
+        with ExitStack() as undo:  # Left open and unserved, it would keep the peer waiting.
+            undo.callback(channel.close)
+            if pacer:
+                undo.callback(pacer.close)
+            try:
+                self._reader = Worker(f"read {peer}", self._close_if_last)
+                undo.callback(self._reader.stop)
+                self._writer = Worker(f"write {peer}", self._after_last_write)
+            except RuntimeError as error:  # No thread can be started.
+                raise OSError(str(error)) from error
+            undo.pop_all()
         if digest:
             channel.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", STALLED_S, 0))
         self._read_ahead()
@@ -73,6 +83,10 @@ class BulkConnection:
         sock, since = self._channel.socket, time.monotonic() - _QUEUED_S
         lately_bytes = sum(size_bytes for at, size_bytes in self._given if at > since)
         return path_is_free(sock) or self._unsent_bytes + undelivered_bytes(sock) <= lately_bytes
+
+    @property
+    def moved_bytes(self) -> int:
+        return moved_bytes(self._channel.socket)
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         if self._unsent_bytes > wire.MAX_UNSENT_BYTES and not self._inbox.ended:

@@ -23,6 +23,7 @@ FRAME_BUFFER_BYTES = 2 << 20
 # Of Linux's `tcp_info`: the segment size, the segments in flight, the round trip, the acknowledged bytes, the unsent
 # bytes, the quickest round trip and the peer's window.
 _TCP_INFO = struct.Struct("16xI4xI40xI48xQ16xII76xI")
+_TCP_MOVED = struct.Struct("120x2Q")  # Of the same: the acknowledged bytes, and the received ones.
 _SO_MAX_PACING_RATE = 47
 _EVERY_INTERFACE = "0.0.0.0"
 AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking a thread, or winning the GIL back.
@@ -124,6 +125,14 @@ def delivery_of(sock: socket.socket) -> Delivery | None:
     return Delivery(
         delivered_bytes, queue_s, packet_bytes, bool(unsent_bytes or in_flight > 2), waits_for_peer
     )
+
+
+def moved_bytes(sock: socket.socket) -> int:
+    """What has crossed the connection, both ways together. 0 if that is not known."""
+    try:
+        return sum(_TCP_MOVED.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_MOVED.size)))
+    except (OSError, struct.error):
+        return 0
 
 
 def path_is_free(sock: socket.socket) -> bool:
