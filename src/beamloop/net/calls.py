@@ -19,6 +19,7 @@ Answer = Message | tuple[Message, list[Buffer]]
 
 UNKNOWN_REQUEST = "This node does not answer"  # Every release refuses one in these words.
 MAX_CALLS_AT_ONCE = 256  # For each connection. Beyond it, the connection is not read.
+LOOK_FOR_PROGRESS_S = 0.25
 
 
 class Done(Message, frozen=True):
@@ -125,6 +126,7 @@ class Caller:
         self._waiting: dict[int, asyncio.Future[Packet | Unreachable]] = {}
         self._limits: dict[int, tuple[asyncio.Timeout, float]] = {}  # Of bulk calls, oldest first.
         self._heard_at = 0.0
+        self._looking: asyncio.TimerHandle | None = None  # For the progress of bulk calls.
 
     @property
     def path_is_free(self) -> bool:
@@ -146,6 +148,8 @@ class Caller:
                 if self._bulk:
                     self._limits[number] = limit, timeout_s
                 connection.send(request, *payload, call=number)
+                if self._bulk and not self._looking:
+                    self._look_for_progress(None)
                 packet = await answer
         except TimeoutError:
             # A connection that has said nothing all this time may be dead without knowing it.
@@ -164,7 +168,9 @@ class Caller:
         if self._connection is not None and self._reader is not None:
             self._connection.close()
             self._reader.cancel()
-        self._connection = self._reader = None
+        if self._looking:
+            self._looking.cancel()
+        self._connection = self._reader = self._looking = None
         for answer in self._waiting.values():
             if not answer.done():
                 answer.set_result(Unreachable(f"The connection to {self.address} was lost."))
@@ -175,6 +181,19 @@ class Caller:
                 self._connection = await self._host.connect(self.address, bulk=self._bulk)
                 self._reader = asyncio.create_task(self._read(self._connection))
             return self._connection
+
+    def _look_for_progress(self, moved_before: int | None) -> None:
+        """Pixels that are still crossing are never timed out, since sending them again would take no less.
+
+        Only a real bulk connection can tell. While answers come, the bytes may be those of other calls.
+        """
+        self._looking = None
+        if (moved := getattr(self._connection, "moved_bytes", None)) is None or not self._limits:
+            return
+        if moved_before not in (None, moved) and self._heard_at < self._host.now() - LOOK_FOR_PROGRESS_S:
+            self._restart_limits_after(next(iter(self._limits)))
+        loop = asyncio.get_running_loop()
+        self._looking = loop.call_later(LOOK_FOR_PROGRESS_S, self._look_for_progress, moved)
 
     def _restart_limits_after(self, answered: int) -> None:
         """Pixels cross one call after another, so a call's time begins when those before it are answered."""
