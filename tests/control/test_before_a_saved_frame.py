@@ -52,6 +52,18 @@ def test_a_series_that_ends_with_nothing_saved_has_all_its_frames_in_its_epoch()
     bench.run(story)
 
 
+def test_the_time_of_the_series_before_is_no_wait_for_a_saved_frame():
+    bench = Bench(agents=1)
+
+    async def story():
+        await asyncio.sleep(65)
+        bench.instrument.restart()
+        await asyncio.sleep(2)
+        assert "leap" not in [it.cause for it in bench.map.epochs]
+
+    bench.run(story)
+
+
 async def replace_the_agent(bench):
     bench.world.kill("agent0")
     bench.world.start("agent0")

@@ -40,7 +40,8 @@ class Gains:
 
     def __init__(self, before: "Gains | None" = None, began_after: float = -math.inf) -> None:
         """`before` is of the run before. This one began after the given time."""
-        self.found_at = self.counter_rose_at = -math.inf
+        self.found_at: float = before.found_at if before else -math.inf  # A new saved frame, of any run.
+        self.counter_rose_at = -math.inf
         self._saved = deque[_Saved](maxlen=MAX_COUNTS)
         self._rises = deque[_Rise](maxlen=MAX_COUNTS)
         self._paces = deque[float](maxlen=PACES_KEPT)
