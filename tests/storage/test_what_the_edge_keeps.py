@@ -5,8 +5,10 @@ from contextlib import closing
 
 import numpy as np
 
+from beamloop.archive.node import RESTORE_WITHOUT_ALL_S
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.storage.client import LogClient
+from beamloop.storage.space import Space
 from tests.archive.test_trimming import QUOTA_BYTES
 from tests.storage.site import Site
 
@@ -75,4 +77,44 @@ def test_the_archive_gives_pixels_back_to_an_edge_that_has_room():
         await asyncio.sleep(20)
 
     site.world.run(story())
+    assert site.fewest_copies() >= 2
+
+
+def test_archived_pixels_are_trimmed_under_a_quota_that_the_file_system_does_not_show(monkeypatch):
+    monkeypatch.setattr("beamloop.storage.space.MAX_SEGMENT_BYTES", 128 << 10)
+    site = Site(edges=2, archives=2, hit_bytes=16_000)
+
+    async def story():
+        await site.start()
+        for node in site.edges:
+            site.world.disks[node.name].capacity_bytes = 4 << 20
+        measure = Space.measure
+        monkeypatch.setattr(
+            Space, "measure", lambda space, free_bytes: measure(space, free_bytes + (1 << 30))
+        )
+        await site.beam(20, frames=1)
+        await site.flush()
+
+    site.world.run(story())
+    assert max(site.saved_at) == max(site.offered_at)
+    assert site.fewest_copies(whole=False) == 2
+
+
+def test_the_archive_gives_pixels_back_once_a_silent_node_turns_out_to_lack_them():
+    site = Site(archives=2)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        await asyncio.sleep(3)
+        for node in site.edges:
+            site.world.wipe(node.name)
+        for node in site.edges[1:]:
+            site.world.start(node.name)
+        await asyncio.sleep(RESTORE_WITHOUT_ALL_S + 20)
+        site.world.start(site.edges[0].name)
+        await asyncio.sleep(30)
+
+    site.world.run(story())
+    assert site.fewest_copies(whole=False) >= 2
     assert site.fewest_copies() >= 2

@@ -108,6 +108,7 @@ class Archive:
         self._pull_after = 0.0
         self._moved_at = host.now()  # When a fetch last ended, or began while none was crossing.
         self._away_since = math.inf  # Since when some edge nodes have answered, and others have not.
+        self._restored_as_rows = BatchSet()  # Given back without pixels, because an edge node was silent.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -256,6 +257,9 @@ class Archive:
             self._away_since = math.inf
         # Pixels go back only if they are surely gone, and as far as the node would not trim them again.
         spare_bytes = 0.0 if silent else min(one.spare_bytes for one in answers)
+        if not silent:
+            self._restored_as_rows -= BatchSet.union(one.whole for one in answers)
+            others |= self._restored_as_rows & known
         for gone, always_whole in ((control_log, True), (others, False)):
             while batches := await self.storage.log.read(
                 gone, pixels=(whole := always_whole or spare_bytes > 0), max_bytes=RESTORE_BYTES
@@ -263,8 +267,13 @@ class Archive:
                 spare_bytes -= sum(batch.header.size_bytes for batch in batches)
                 kept = batches if whole and spare_bytes >= 0 else [batch.trimmed() for batch in batches]
                 parts = [part for batch in kept for part in batch.parts()]
-                await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=TRANSFER_TIMEOUT_S)
-                gone -= BatchSet.of(batch.header.id for batch in batches)
+                gone -= (sent := BatchSet.of(batch.header.id for batch in batches))
+                # Repair makes no second copy of pixels whose rows have two already.
+                for taker in takers[: 2 if sent.overlaps(self._restored_as_rows) else 1]:
+                    await taker.pixels.call(CopyFromArchive(), Done, *parts, timeout_s=TRANSFER_TIMEOUT_S)
+                self._restored_as_rows = (
+                    self._restored_as_rows | sent if silent else self._restored_as_rows - sent
+                )
 
     async def _poll(self, source: _Source) -> NoReturn:
         while True:

@@ -139,7 +139,9 @@ class Log:
 
     def note_error(self, doing: str, error: OSError) -> None:
         self.disk_error = f"The disk failed a {doing} ({error.strerror or error}). Check or replace it."
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            self.space.note_no_room()
+        else:
             self._failing_since = min(self._failing_since, self.host.now())
 
     def clear_error(self) -> None:

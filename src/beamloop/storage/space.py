@@ -26,6 +26,9 @@ class Space:
         self._catalog = catalog
         self.free_bytes = 0  # Of the file system, less what was written since it was asked.
         self.keeps_room_for_rows = False  # Only a log that takes frames from lanes needs to.
+        # What it held when a write was refused although the file system had room, as under a user's quota.
+        self._refused_at_bytes: int | None = None
+        self._was_refused = False
         self.device = ""  # Names that file system.
         self.segment_bytes = min(MAX_SEGMENT_BYTES, (quota_bytes or 1 << 62) // 32)
         self._pinned: deque[tuple[float, float]] = deque()  # (time, bytes that trimming cannot free)
@@ -71,7 +74,14 @@ class Space:
     @property
     def excess_bytes(self) -> int:
         """What should be trimmed, if it can be. Up to half of the space, archived pixels stay as spare copies."""
-        return self.used_bytes - (self.used_bytes + self.room_bytes) // 2
+        all_bytes = self.used_bytes + self.room_bytes
+        return self.used_bytes - min(all_bytes, self._refused_at_bytes or all_bytes) // 2
+
+    @property
+    def writable_bytes(self) -> int:
+        """What the file system should still take."""
+        limit_bytes = self._refused_at_bytes or self.used_bytes + self.free_bytes
+        return min(self.free_bytes, limit_bytes - self.used_bytes)
 
     @property
     def pinned_share(self) -> float:
@@ -93,6 +103,19 @@ class Space:
         if pinned <= before:
             return 0.0 if self.trouble else MOST_TIME_LEFT_S
         return min(left_bytes * (now - began) / (pinned - before), MOST_TIME_LEFT_S)
+
+    def note_no_room(self) -> None:
+        """The file system has refused a write for lack of room."""
+        self._was_refused = True
+
+    def measure(self, free_bytes: int) -> None:
+        """The file system's word. A limit that it does not show makes the log trim, and turns nothing away."""
+        self.free_bytes = free_bytes
+        if self._was_refused and free_bytes > MAX_RESERVE_BYTES:
+            self._refused_at_bytes = self.used_bytes
+        elif self.used_bytes > (self._refused_at_bytes or 0):
+            self._refused_at_bytes = None
+        self._was_refused = False
 
     def forget_trend(self) -> None:
         """What cannot be trimmed is about to leap, and that is no growth."""

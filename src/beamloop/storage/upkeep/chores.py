@@ -105,7 +105,7 @@ class Upkeep:
 
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
-        log.space.free_bytes = await self._host.offload(disk.free_bytes)
+        log.space.measure(await self._host.offload(disk.free_bytes))
         log.recent.expire(self._host.now())
         archived = self.archived
         if self._had_word != bool(archived):
@@ -160,7 +160,7 @@ class Upkeep:
             group = [part for part in parts if isinstance(part, Segment)]
             if parts and not group:
                 await self._volumes.load(self._trim_from // files.VOLUME_PLACES)
-            if group and log.space.free_bytes < _room_to_trim(group):
+            if group and log.space.writable_bytes < _room_to_trim(group):
                 # Something else has filled the disk. Parity can be worked out again, and leaves room to trim one.
                 for segment in group:
                     await self._host.offload(self._host.disk.remove, files.parity_name(segment.name))
