@@ -103,6 +103,20 @@ def test_near_misses_leave_the_second_half_of_the_partners_disk_to_hits(it, monk
     it.hutch.run(story)
 
 
+@pytest.mark.xfail(
+    strict=True, reason="They may take half of it, and are not deleted before they are archived."
+)
+def test_near_misses_take_little_of_the_room_that_hits_may_need(it, monkeypatch):  # noqa: F811
+    it.hutch.edits = {"min_peaks": 20}
+    monkeypatch.setattr(Space, "pinned_share", 0.4)
+
+    async def story():
+        await it.start()
+        assert await fate(it, spotted()) == "not kept"
+
+    it.hutch.run(story)
+
+
 def test_near_misses_give_way_to_hits_on_a_narrow_network(it, monkeypatch):  # noqa: F811
     it.hutch.edits = {"min_peaks": 20}
     noise = np.random.default_rng(0).poisson(2.0, (50, 128, 128)).astype(np.uint16)

@@ -254,3 +254,14 @@ def test_a_node_reduces_no_more_blocks_at_once_than_it_has_threads():
         answers = list(connections.map(lambda _: reduce_packet(Slow(), cap, packet), range(16)))
     assert all(answer.message.records for answer in answers)
     assert max(counts) <= 2
+
+
+def test_a_lane_with_one_core_goes_on_reducing_beside_a_node_that_lacks_processors(it, monkeypatch):
+    monkeypatch.setattr("beamloop.edge.sending.outbox.Outbox._node_needs_cores", lambda *_: True)
+
+    async def story():
+        await it.start(threads=1)
+        assert await it.reduced() == (True, 16)
+
+    it.hutch.run(story)
+    assert (it.raw, it.saved) == ([], [0])

@@ -421,6 +421,30 @@ def test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_can
     hutch.run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A batch that may have counted is taken whole.")
+def test_a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_silent_node(monkeypatch):
+    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
+    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
+    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(single_copies.SingleCopies, "_save_rows", lambda *_: asyncio.sleep(0))
+
+    async def story():
+        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+        await hutch.until(lambda: hutch.captured > AHEAD[-1])
+        hutch.change()
+        await asyncio.sleep(1)
+        two = hutch.seen.results[0].edge.pixels.two
+        await writers[0].keep([frame_records(AHEAD)], apart=False)
+        for name in (holder := writers[0]._host.name), writers[1]._host.name, "store0":
+            hutch.world.kill(name)
+        hutch.world.start(holder)
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(6)
+        assert hutch.seen.results[0].edge.pixels.two <= two
+
+    hutch.run(story)
+
+
 def test_no_pixels_are_called_lost_while_two_nodes_that_may_have_saved_them_are_silent():
     hutch = Hutch(edges=4, ledgers=1)
 
