@@ -261,7 +261,7 @@ def test_a_lane_with_one_core_goes_on_reducing_beside_a_node_that_lacks_processo
 
     async def story():
         await it.start(threads=1)
-        assert await it.reduced() == (True, 16)
+        assert [await it.reduced() for _ in range(3)] == [(True, 16)] * 3
 
     it.hutch.run(story)
-    assert (it.raw, it.saved) == ([], [0])
+    assert (it.raw, it.saved) == ([], [0, 1, 2])

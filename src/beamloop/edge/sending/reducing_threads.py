@@ -37,6 +37,7 @@ class ReducingThreads:
         self._sharing = CallSharing(outbox.threads, outbox.held.window_s)
         self._tasks: asyncio.TaskGroup | None = None
         self._busy = 0
+        self._last_call = 0.0, 0.0  # When it began, and when it ended.
         # The share of a call for which its thread wants a core. It wants none while a sender's function sleeps.
         self._demand, self._demand_timed_at = 1.0, -math.inf
 
@@ -61,8 +62,7 @@ class ReducingThreads:
     def _take(self, allowed: float) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, outbox = self._host.now(), self._outbox
-        # One thread always works, however small the lane's share, since a frame that it leaves is never counted.
-        threads, share = math.ceil(allowed), (self._busy + 1) / allowed if self._busy else 0.0
+        threads, share = math.ceil(allowed), self._cores_in_use(now) / allowed
         if self._reducer.reducer is None or not (first := outbox.take_to_reduce(now, share)):
             return []
         blocks, most = (
@@ -75,6 +75,11 @@ class ReducingThreads:
                 break
             blocks.append(block)
         return sorted(blocks, key=lambda block: block.ticket)
+
+    def _cores_in_use(self, now: float) -> float:
+        """With one more call. A lone thread counts by the share of time that it works, so a small lane never stops."""
+        began_at, ended_at = self._last_call
+        return self._busy + 1 if self._busy else (ended_at - began_at) / max(now - began_at, 1e-9)
 
     async def _work_on(self, blocks: list[Block]) -> None:
         began_at = self._host.now()
@@ -89,7 +94,7 @@ class ReducingThreads:
                     self._outbox.put_back(unfinished.pop(), self._host.now())
         else:
             self._sharing.note_call(len(blocks), self._host.now() - began_at)
-        self._busy -= 1
+        self._busy, self._last_call = self._busy - 1, (began_at, self._host.now())
         self.start_work()
 
     async def _reduce(self, reducer: Any, blocks: list[Block]) -> None:

@@ -33,4 +33,4 @@ def stand_in_factors(tallies: Table) -> Floats:
     first, end = np.maximum(gaps - reach, 0), np.minimum(gaps + reach + 1, size)
     shares = blocked[gaps] / (arrived[end] - arrived[first])
     changes = np.bincount(first, shares, size + 1) - np.bincount(end, shares, size + 1)
-    return 1.0 + changes[:size].cumsum()
+    return np.asarray(1.0 + changes[:size].cumsum())
