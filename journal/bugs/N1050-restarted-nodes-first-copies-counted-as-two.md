@@ -46,5 +46,7 @@ the test of many portions cover the two ways, in virtual time.
 
 **What is left.** The exception above: the store was put back, a node is silent or the store is empty, and the rows cannot be read or saved on two nodes either.
 Reporting such batches as `one` without saving their rows was considered. Every later leader would have to inherit the set, and its frames would be held in memory, which grows with the shift.
+Counting only their rows, from memory, was considered too, and not built: a standby could not reach the published counts from durable records, so it could not take over.
+The expected failure `test_a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_silent_node` shows the exception.
 
 **Rank.** 2

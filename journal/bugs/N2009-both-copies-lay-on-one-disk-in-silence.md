@@ -24,7 +24,7 @@ disk. `up` refuses to begin an experiment on one disk if the cluster has a machi
 
 **Cost.** None on the frames' path. The ledger uses the holdings that it already asked for every 4 s.
 
-**What is left.** Two machines whose `data` lies on one file server, and one machine under two names, are not noticed. Two nodes of one disk still take both copies while the only node on
-another disk is away, and that is not counted. A link to a second disk must be made again for each experiment.
+**What is left.** File servers and second names are N3001. Two nodes of one disk still take both copies while the only node on
+another disk is away. Those batches are now counted in `batches_in_one_rack`, with its warning, until repair has copied them. A link to a second disk must be made again for each experiment.
 
 **Rank.** 1

@@ -15,9 +15,11 @@ the old sample under the new setting at every move. With a readback 0.6 s late, 
 - The agent rejects moves of a knob of the sample or its flow that has no `lag_s`, and has an alarm. After a turn by hand of such a knob it waits 60 s.
 - It times how long a gateway takes to show each move, and allows for the longest of the last 16 (`readback_lag.py`).
 
-**What is left.** A turn by hand before the first move has only the declared lag of the readback. A readback that is polled shows a different delay at each move, so the first few
-may not reach its longest. One that is over 2 s later than declared makes its move fail as missed, and then shows as a turn by hand. A flow knob whose name has none of the listed words
-has the lag 0.
+**Second fix.** A gateway's `readback_lag_s` is 0.1 s unless it is written, and only a knob that is known to act at once may lack `lag_s` (N3013).
+A default of 0.25 s was tried. Both lags add to a result's age, and with a counter that read 0.4 s too high no result was ever fresh. The default makes results 0.1 s older and transitions up to 0.2 s longer.
+
+**What is left.** A readback that is more than 0.1 s old still needs its declaration. A turn by hand before the first move has only the declared lag of the readback. A readback that is polled shows a different delay at each move, so the first few
+may not reach its longest. One that is over 2 s later than declared makes its move fail as missed, and then shows as a turn by hand.
 
 **Test.** `tests/control/test_undeclared_lags.py`, and `control/counter_glitches::a_counter_with_an_undeclared_lag_puts_no_frame_under_a_later_setting`. They were seen failing on 0.6.0.
 
