@@ -20,7 +20,5 @@ Refusing every table while a node is silent would have been simpler, but one dea
 
 **Test.** `test_a_table_is_refused_while_only_silent_nodes_have_some_of_its_frames` in `tests/shots/test_faults.py` failed in both cases before.
 
-**What is left.** In those two cases, a table that is narrowed by `first_frame` or `end_frame` can still lack as many frames as the rest of its epoch has missing.
-Values from `add_values` that only the silent nodes have read as missing. A map says how many frames it has read, and is not refused.
-
-A table that is refused after its first piece has been sent ends with a broken connection, and with a traceback in the API's log. The client then raises `Unreachable` without the nodes' names, and never returns the short table.
+**The rest.** A narrowed table, a map and values from `add_values` could still lack what only the silent nodes held, without a word. Each piece and each map now names the nodes that were
+silent. The map says so in its words, and `client.frames()` warns. `test_a_paused_edge_node_does_not_hold_a_call_up_beyond_the_clients_patience` and `tests/shots/test_client_tables.py` show that.

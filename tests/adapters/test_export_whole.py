@@ -623,6 +623,15 @@ def test_an_epochs_geometry_and_cell_are_kept_only_if_the_user_has_edited_them(f
     assert {it.read_text() for it in folder.glob("export/*_yours_*")} == (texts if edited else set())
 
 
+def test_an_edited_geometry_of_another_epoch_enters_no_data_set(folder):
+    run(folder, "export", "--epoch", "0")
+    path = folder / "export/epoch_0000.geom"
+    path.write_bytes(edited := "; corrigé\n".encode("cp1252") + path.read_bytes())
+    run(folder, "export", "--epoch", "1")
+    assert [it.read_bytes() for it in folder.glob("export/*_yours_*")] == [edited]
+    assert not any(b"corrig" in it.read_bytes() for it in folder.glob("export/data_sets/*/*.geom"))
+
+
 def test_an_export_goes_by_the_files_that_the_user_has_left(folder):
     run(folder, "export")
     out = folder / "export"

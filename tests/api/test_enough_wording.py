@@ -1,6 +1,7 @@
 """`enough` gives one answer, whatever the tags and however often the aim is changed."""
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.api.wording.completeness_wording import judged_by_each_tag, worded
 from beamloop.api.wording.quality_wording import worded_merge
@@ -64,3 +65,16 @@ def test_a_new_aim_is_not_told_that_nothing_is_merged(state):
 
 def test_nothing_is_merged_without_crystals():
     assert worded_merge(report(state="no_crystals")).headline.startswith("Nothing is merged.")
+
+
+def short_with(integrated, tag=""):
+    """The orientations would do, and the figures of so many of 9,000 frames fall short."""
+    found = report(tag, is_enough=False)
+    return worded(predicted_for(tag, 0), replace(found, integrated=integrated))
+
+
+def test_nothing_is_called_too_little_while_most_crystals_wait_to_be_merged():
+    assert "Not known yet: the orientations would do, and 8,640 of 9,000" in short_with(360).headline
+    assert short_with(8698).headline.startswith("Not enough")
+    by_tag = judged_by_each_tag(answer("", 0), [answer("off", 0), short_with(360, "on")])
+    assert by_tag.headline.startswith("Not known yet for tag on.")

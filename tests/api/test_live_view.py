@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.api.live import drawing, viewer
 from beamloop.edge.settings.setup_transfer import build, describe
@@ -73,6 +74,15 @@ def test_spots_of_one_pixel_blame_the_thresholds_and_hot_pixels_do_not(stuck, st
     assert [max(it.peaks_in_blanks) < 3 for it in previews if it.in_force] == [True]
     view = viewer.with_previews(QUIET, previews)
     assert view.state == state and stuck != ("lone_pixels=1, 3 of 3 recent blanks" in view.words)
+
+
+def test_a_near_miss_is_not_tried_as_one_of_the_blanks():
+    draw(0, 0.5)
+    before = draw(1, 0.5).previews
+    photons = np.random.default_rng(2).poisson(0.5, (1, 256, 256)).astype(np.uint16)
+    blob = Reducer(GEOMETRY).reduce(1, photons, np.zeros(1, FRAME_INFO), keep_pixels=True).bulk
+    drawn = drawing.draw(replace(scene(2), sampled=[]), {2: blob})
+    assert drawn.newest.frames == [2] and before and drawn.previews == before
 
 
 @pytest.mark.parametrize("viewers", [0, 1, 300])

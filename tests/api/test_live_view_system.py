@@ -9,6 +9,7 @@ from PIL import Image
 from playwright.sync_api import expect
 
 import beamloop
+from beamloop.science.reduction.frame_sample import is_sampled, sample_limit
 from beamloop.sim.scenario import Detector, Event, Nodes, Sample, Scenario
 from tests.api.beamlines import running_beamline
 from tests.api.support import wait_until
@@ -50,6 +51,10 @@ def test_a_missed_jet_a_closed_shutter_and_a_wrong_threshold_are_told_apart(tmp_
         view = wait_until(lambda: (it := client.live()).mean and len(it.mean.frames) > 5 and it, 60)
         page.fill("#live-min-peaks", "12")
         expect(page.locator("#live-previews tr")).to_have_count(7)
+        # Every crystal is now a near miss, which has pixels too. Only the sample may stand for the blanks.
+        tried = int(page.inner_text("#live-previews tr:nth-child(2) td:last-child").split()[2])
+        so_far = np.arange(result.first_frame, client.live().recent.frame + 1)
+        assert tried <= is_sampled(result.run, so_far, sample_limit(RATE_HZ)).sum()
         png = base64.b64decode(page.get_attribute("#live-newest image", "href").split(",")[1])
         assert Image.open(io.BytesIO(png)).size == (512, 512)
         page.locator("#live-view").screenshot(path=tmp_path / "live-view.png")

@@ -16,7 +16,7 @@ WELLS = np.arange(SIDE**2)
 ROWS, COLUMNS = np.divmod(WELLS, SIDE)
 HAS_CRYSTAL = (ROWS < SIDE // 2) & (COLUMNS % 2 == 0)
 DRAWN = "document.getElementById('map-chart').data?.[0].z.flat()"
-DRAWN_LINE = "document.getElementById('map-chart').data[0].y"
+DRAWN_LINE = "document.getElementById('map-chart').data?.[0].y"
 
 
 def test_the_page_follows_a_scan_and_the_empty_part_is_no_trouble_with_a_jet(tmp_path, page):  # noqa: F811
@@ -40,3 +40,20 @@ def test_the_page_follows_a_scan_and_the_empty_part_is_no_trouble_with_a_jet(tmp
         assert rig.client.frames()["usable"].all()
         assert result.edge.hit_rate.value == pytest.approx(HAS_CRYSTAL.mean(), rel=0.02)
         assert not result.jet_steps and not [it for it in result.warnings if "jet" in it]
+
+
+def test_what_was_not_shot_is_blank_and_no_map_stands_under_another_choice(tmp_path, page):  # noqa: F811
+    with Rig(tmp_path, Scenario(), {"x_um": "float", "y_um": "float"}, "chip") as rig:
+        rows, columns = np.divmod(np.arange(40), 4)
+        frames = rig.truth.frames(0, 40)
+        frames["crystals"] = 1
+        rig.send(frames, {"x_um": 125.0 * columns, "y_um": 125.0 * rows + 2000 * (rows >= 5)})
+        page.set_viewport_size({"width": 1600, "height": 4000})
+        page.goto(rig.url)
+        expect(page.locator("#map-coverage")).to_contain_text("40 of 40 frames")
+        assert [it is None for it in page.evaluate(DRAWN)] == [False] * 20 + [True] * 4 + [False] * 20
+        assert page.evaluate(DRAWN_LINE)[5:7] == [562.5, 2562.5]
+
+        page.route("**/v1/map?*", lambda _: None)  # No answer comes, as under load.
+        page.select_option("#map-y", "")
+        assert page.inner_text("#map-chart") == "Working it out…" and not page.inner_text("#map-coverage")

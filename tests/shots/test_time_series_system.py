@@ -22,6 +22,7 @@ def rig(tmp_path_factory):
         rig.table = rig.client.frames()
         rig.listed = [json.loads(line) for line in rig.run("datasets", "--json").splitlines()]
         rig.run("export")
+        rig.run("merge", DATA_SET, "--by", "delay_ps", "--bins", BINS, "--dark", "off")
     return rig
 
 
@@ -31,18 +32,23 @@ def test_the_list_of_data_sets_has_a_row_for_each_tag_under_the_name_of_its_fold
 
 
 def test_each_delay_differs_from_the_pooled_dark_as_the_truth_does(rig):
-    rig.run("merge", DATA_SET, "--by", "delay_ps", "--bins", BINS, "--dark", "off")
     correlations, scales = compared_with_truth(rig, rig.folder / "merged")
     clear = np.flatnonzero(CHANGES > 0.15)
     assert (
         np.array_equal(correlations[clear].argmax(axis=1), clear) and (correlations[clear, clear] > 0.4).all()
     )
-    # No scaling can tell a change of the few strongest reflections from one of scale.
     limits = np.minimum(0.02 + CHANGES / 6, np.where(CHANGES < 0.42, 0.05, 0.08))
     assert (np.abs(scales - 1) < limits).all()
     dark, *groups = json.loads((rig.folder / "merged/groups.json").read_text())
     assert [round(it["mean"]) for it in groups] == [*range(DELAYS)] and dark["tags"] == ["off"]
     assert not groups[0]["difference"]["has_signal"] and groups[-1]["difference"]["has_signal"]
+
+
+@pytest.mark.xfail(
+    reason="N3040: a change of the few strongest reflections passes for one of scale", strict=True
+)
+def test_every_scale_is_within_five_percent(rig):
+    assert (np.abs(compared_with_truth(rig, rig.folder / "merged")[1] - 1) < 0.05).all()
 
 
 def test_other_bins_take_only_their_own_crystals_and_say_how_many_are_left(rig):
@@ -74,3 +80,40 @@ def test_data_sets_of_another_setting_are_not_pooled(rig):
     (other / "data_set.json").write_text(json.dumps(facts | {"knobs": {"pump_uj": 3.0}}))
     with pytest.raises(InputError, match="differ in their pump_uj"):
         merge_groups([first, other], Grouping("delay_ps", dark="off"), "", print)
+
+
+def as_steps(rig, name, *steps):
+    """The crystals as one data set for each of `steps`, which are its knobs and the lowest and highest delay."""
+    first = rig.folder / DATA_SET
+    facts, hits = (
+        json.loads((first / "data_set.json").read_text()),
+        (first / "hits.lst").read_text().splitlines(),
+    )
+    delays, folders = rig.table["delay_ps"][rig.table["hit"]], []
+    for number, (knobs, low, high) in enumerate(steps):
+        folders.append(folder := shutil.copytree(first, first.with_name(f"{name}_{number}")))
+        (folder / "epoch.cxi").hardlink_to(first.parents[1] / "epoch_0000.cxi")
+        events = [int(it.split("//")[1]) for it in hits]
+        (folder / "hits.lst").write_text(
+            "".join(f"epoch.cxi //{it}\n" for it in events if low < delays[it] < high)
+        )
+        tolerances = dict.fromkeys(knobs, 0.01)
+        (folder / "data_set.json").write_text(json.dumps(facts | {"knobs": knobs, "tolerances": tolerances}))
+    return folders
+
+
+@pytest.mark.parametrize("knob", ["pump_delay_ps", "offset"])
+def test_readings_within_their_tolerance_are_one_setting_whatever_the_knob_is_called(rig, knob):
+    readings = (0.002, 1.002), (0.0, 1.0), (9.997, 0.999), (10.001, 1.0)
+    steps = [({knob: it, "pump_uj": uj}, n - 0.5, n + 0.5) for n, (it, uj) in enumerate(readings)]
+    merged = merge_groups(as_steps(rig, knob, *steps), Grouping(knob, dark=f"{knob}=0"), "", print)
+    assert [it.name for it in merged.groups] == ["dark", f"{knob}_9.999"] and not merged.unplaced
+
+
+def test_a_stepped_stage_is_binned_by_the_measured_delay_only_if_that_follows_it(rig):
+    grouping, stage = Grouping("delay_ps", "-0.5:3.5:4", "off"), "pump_delay_ps"
+    steps = as_steps(rig, "stepped", ({stage: 0.5}, -0.5, 1.5), ({stage: 2.5}, 1.5, 3.5))
+    assert len(merge_groups(steps, grouping, "", print).groups) == 5
+    steps = as_steps(rig, "jitter", ({stage: 0.0}, -0.5, 0.5), ({stage: 5.0}, -0.5, 0.5))
+    with pytest.raises(InputError, match="delay_ps does not follow it"):
+        merge_groups(steps, grouping, "", print)

@@ -23,7 +23,7 @@ from beamloop.adapters.export.data_set_files import FOLDER as DATA_SETS
 from beamloop.adapters.export.data_set_files import note_data_sets, write_data_sets
 from beamloop.adapters.export.folder import locked, put, whole_file, writing_into
 from beamloop.adapters.export.helpers import open_helpers
-from beamloop.adapters.export.holding import streams_in
+from beamloop.adapters.export.holding import is_edited, streams_in
 from beamloop.adapters.export.logbook import read_logbook
 from beamloop.adapters.export.manifest import write_manifest
 from beamloop.adapters.export.nxmx import Sensor
@@ -201,6 +201,8 @@ async def _export_past(snapshot: Snapshot, folder: Path, asked: _Asked, before: 
             flags = pixels and (nxmx or _sensor_of(folder, False, None) is not None)
             files = _files_by_epoch(folder)
             wanted = {it.number for it in chosen} | _outdated(epochs, earlier, files, flags)
+            # The data sets are made from every epoch's geometry, so an edited one must be set aside first.
+            wanted |= {it for it in files if is_edited(folder / f"epoch_{it:04d}.geom")}
             listed = [it for it in epochs if it.number in wanted]
             parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             claim_folder(folder, snapshot.host.membership.experiment)

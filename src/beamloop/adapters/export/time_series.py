@@ -36,6 +36,7 @@ DARK, NO_DARK, TAG = "dark", "none", "tag"
 MOST_GROUPS = 250  # A merge numbers them with a byte.
 _CRYSTALS_AT_ONCE = 2000
 _CLEAR_SIGMAS = 5
+_RUN, _FRAME = "its run", "its frame"  # Fields that no knob can be named after.
 
 
 class Grouping(NamedTuple):
@@ -123,9 +124,9 @@ def merge_groups(
     progress("Working out the common scale")
     placed, seed = numbers >= 0, np.zeros(len(numbers), bool)
     reaches = np.concatenate([reaches_of(it) for it in crystals(placed)])
-    seed[
-        np.flatnonzero(placed)[SeedChoice(fields["run"][placed], fields["frame"][placed], reaches).places]
-    ] = True
+    seed[np.flatnonzero(placed)[SeedChoice(fields[_RUN][placed], fields[_FRAME][placed], reaches).places]] = (
+        True
+    )
     merge, done = (
         Merge(reference_from(Intensities.joined(crystals(seed)), cell, space_group, last.polarisation)),
         0,
@@ -297,13 +298,17 @@ def _file(path: Path, events: list[int], names: set[str], knobs: dict[str, float
         places = np.flatnonzero(np.isin(owners, events) & (crystals["n_reflections"] > 0))
         fields = {name: _field(file, name, len(frames), knobs)[owners[places]] for name in names}
     starts = np.append(0, np.cumsum(crystals["n_reflections"], dtype=np.int64))
-    return _File(path, starts, places, fields | {name: crystals[name][places] for name in ("run", "frame")})
+    return _File(
+        path, starts, places, fields | {_RUN: crystals["run"][places], _FRAME: crystals["frame"][places]}
+    )
 
 
 def _field(file: Any, name: str, n_events: int, knobs: dict[str, float | str]) -> Table:
-    """A value, a field of the frames or a knob, for each event: floats with NaN for none, or texts."""
-    if (dataset := file.get(f"{VALUES}/{name}") or file.get(f"{OURS}/{name}")) and dataset.shape == (
-        n_events,
-    ):
+    """A value, or else a knob, or else a field of the frames, for each event: floats with NaN for none, or texts."""
+    setting = {**file[OURS].attrs, **knobs}
+    dataset = file.get(f"{VALUES}/{name}")
+    if dataset is None and name not in setting:
+        dataset = file.get(f"{OURS}/{name}")
+    if getattr(dataset, "shape", None) == (n_events,):
         return np.asarray(dataset[()].astype(str)) if dataset.dtype.kind == "S" else as_floats(dataset[()])
-    return np.full(n_events, knobs.get(name, file[OURS].attrs.get(name, "" if name == TAG else math.nan)))
+    return np.full(n_events, setting.get(name, "" if name == TAG else math.nan))

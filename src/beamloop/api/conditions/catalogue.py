@@ -146,8 +146,8 @@ KINDS = {
     "no_beam": Kind(
         "warning",
         "There is no beam",
-        "The frames are saved, but they are empty. Sample is being wasted if the jet runs.",
-        "Check the shutter and the state of the source.",
+        "The frames are saved, but their monitor reads zero or is negative. Sample is being wasted if the jet runs.",
+        "Check the shutter and the state of the source. Turn the sign of a monitor with negative pulses.",
     ),
     "threshold": Kind(
         "warning",

@@ -91,10 +91,12 @@ class _EpochPictures:
             if stored.frame == scene.newest.frame:
                 brightest = detector.assembler.image(photons)
                 newest = self._picture([stored.frame], brightest, detector.rings(photons), least_black=4)
-            if any(it.frame == stored.frame for it in scene.sampled):
+            if is_sampled := any(it.frame == stored.frame for it in scene.sampled):
                 self._sums[stored.frame] = detector.sums(photons)
             choices = sorted({*FALSE_PEAKS, scene.false_peaks})
-            if scene.steady and (counts := detector.thresholds.count(photons, choices)):
+            # Outside the sample, a blank has pixels only as a near miss, and does not stand for the others.
+            is_typical = is_sampled or stored.is_hit
+            if scene.steady and is_typical and (counts := detector.thresholds.count(photons, choices)):
                 self._tried[stored.is_hit].append(counts)
         if frames := sorted(self._sums)[-FRAMES_IN_MEAN:]:
             self._sums = {frame: self._sums[frame] for frame in frames}

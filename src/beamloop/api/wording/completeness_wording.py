@@ -11,6 +11,9 @@ from beamloop.model.completeness import Completeness, Prediction, State
 from beamloop.model.quality import USEFUL_CC_HALF, MergeReport, Quality
 
 ENOUGH = "Enough."
+MOST_WAITING = (
+    0.1  # While a larger share of the indexed frames waits to be merged, figures that fall short say little.
+)
 _STATES: dict[State, str] = {
     "current": "",
     "working": "The compute centre is working it out.",
@@ -35,9 +38,11 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
         headline = f"No prediction. {it.reason or _STATES[it.state]}"
         return Worded(**asdict(it), headline=headline, notes=[], merged=merged)
     figures = merged.figures if merged else None
+    # The time that is still needed is reckoned from the merged figures, so it too must wait for them.
+    awaits_merge = report and _is_behind(report) and predicted.outlook == "enough"
     aim, overall = it.aim, predicted.overall
     headline = (
-        _merged_answer(_answer(it, predicted, figures), report)
+        _merged_answer(ENOUGH if awaits_merge else _answer(it, predicted, figures), report)
         + f" {merged.headline if merged else ''}" * bool(figures)
         + f" Predicted: {overall.completeness:.1%} complete to {overall.high_a:.2f} Å, "
         f"multiplicity {overall.multiplicity:,.1f}."
@@ -64,7 +69,7 @@ def worded(it: Completeness, report: MergeReport | None = None) -> Worded:
         and f"Each crystal can then be indexed in {predicted.indexing_choices} ways. "
         "The figures assume that merging will tell them apart.",
     ]
-    if figures and figures.crystals_needed is None:
+    if figures and (figures.crystals_needed is None or awaits_merge):
         it = replace(it, target_indexed=None, beam_time_needed_s=None)
     return Worded(**asdict(it), headline=headline, notes=[note for note in notes if note], merged=merged)
 
@@ -102,8 +107,14 @@ def _without_figures(report: MergeReport | None) -> str:
 def _is_awaited(answer: Worded) -> bool:
     """Whether the compute centre is still working out its first figures."""
     merged = answer.merged
-    is_merging = merged is not None and merged.figures is None and merged.state == "working"
+    is_merging = (
+        merged is not None and merged.state == "working" and (not merged.figures or _is_behind(merged))
+    )
     return is_merging or (answer.predicted is None and answer.state == "working")
+
+
+def _is_behind(report: MergeReport) -> bool:
+    return report.figures is not None and report.dealt_with < (1 - MOST_WAITING) * report.indexed
 
 
 def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
@@ -119,6 +130,11 @@ def _merged_answer(by_orientations: str, report: MergeReport | None) -> str:
     if report and report.figures and report.figures.meets_aim:
         advice = report.figures.symmetry_advice
         return f"Not known yet: the merged intensities meet the aim, but their symmetry is in doubt. {advice}"
+    if report and _is_behind(report):
+        return (
+            f"Not known yet: the orientations would do, and {report.indexed - report.dealt_with:,} of "
+            f"{report.indexed:,} indexed frames still wait to be merged."
+        )
     if report and report.figures:
         return "Not enough: the orientations would do, but the merged intensities do not meet the aim yet."
     return "Not known yet: the orientations would do, but there are no merged figures for this question."

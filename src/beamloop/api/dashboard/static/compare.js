@@ -22,6 +22,9 @@ export function setUpComparison(cards) {
     byId("compared-metrics").replaceChildren(...metricTiles(card.result, against));
   }
   const refresh = followChoice(() => `${to.value}/against/${from.value}`, () => clear("Working it out…"), load, show);
-  for (const select of [from, to]) onChoice(select, refresh);
+  for (const select of [from, to]) {
+    onChoice(select, refresh);
+    select.addEventListener("suggestion", () => clear("Working it out…"));
+  }
   return refresh;
 }

@@ -11,7 +11,9 @@ export function setUpEnough(newestEpoch, cards) {
   const form = byId("enough-aim");
   const samples = byId("enough-sample");
   const tags = byId("enough-tag");
-  let aim = "";
+  // The aim outlives a reload, since the default aim could turn "Not yet" into "Enough".
+  for (const [name, typed] of new URLSearchParams(sessionStorage.aim)) if (form.elements[name]) form.elements[name].value = typed;
+  let aim = aimIn(form);
   const sampleOf = (epoch) => `${cards.get(epoch)?.result.setting.sample ?? ""}`;
   const chosen = () => JSON.stringify([samples.value || sampleOf(newestEpoch()), tags.value, aim]);
 
@@ -44,13 +46,18 @@ export function setUpEnough(newestEpoch, cards) {
   }
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const given = [...new FormData(form)].filter(([, value]) => value.trim());
-    aim = `${new URLSearchParams(given.map(([name, value]) => [name, name === "completeness" && value >= 1 ? value / 100 : value.trim()]))}`;
+    sessionStorage.aim = new URLSearchParams(new FormData(form));
+    aim = aimIn(form);
     refresh();
   });
   onChoice(samples, refresh);
   onChoice(tags, refresh);
   return refresh;
+}
+
+function aimIn(form) {
+  const given = [...new FormData(form)].filter(([, value]) => value.trim());
+  return `${new URLSearchParams(given.map(([name, value]) => [name, name === "completeness" && value >= 1 ? value / 100 : value.trim()]))}`;
 }
 
 function offer(select, values) {

@@ -33,6 +33,12 @@ function build(section, names) {
   section.hidden = false;
 
   const question = () => `map?${new URLSearchParams(y.value ? { x: x.value, y: y.value } : { x: x.value, x_bins: ONE_VALUE_BINS })}`;
+  for (const control of [figure, x, y]) {
+    control.addEventListener("change", () => {
+      showEmpty(chart, "Working it out…");
+      coverage.textContent = "";
+    });
+  }
   return async () => {
     if (!inView(section)) return chart.classList.add("behind");
     const asked = question();

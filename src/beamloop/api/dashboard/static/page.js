@@ -25,7 +25,9 @@ export function addOption(select, value, text) {
 
 // A list shows `value` until the person has chosen, but does not change under their hands.
 export function suggest(select, value) {
-  if (!select.dataset.chosen && select !== document.activeElement) select.value = value;
+  if (select.dataset.chosen || select === document.activeElement || select.value === `${value}`) return;
+  select.value = value;
+  select.dispatchEvent(new Event("suggestion"));
 }
 
 export function onChoice(select, act) {

@@ -1,0 +1,40 @@
+# The order and the shots of later values
+
+## The problem
+
+Values that come apart from their frames raise two questions. Which of two numbers is the later? And which shot does a pulse id mean? Release 0.7.0
+answered the first by a wall clock (N3171), and the second by the frames that happened to be read together (N3172, N3173).
+
+## The order
+
+Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| The client's clock or counter | Two programs, or one that restarts, have no common order |
+| A counter in the control store | Saving would depend on the store, and a restored store goes backwards |
+| One above the highest stored for these keys | A shot can be named by frame and by pulse id. And a call that failed may land later, with the same number as the next |
+| **A turn that is stored before it is given out** (chosen) | Every call that begins later sees it, whether its values ever arrive or not |
+
+A turn is a sheet under a run that no detector has, so the frame index finds the higher ones, and nodes of 0.7.0 store it and pass over it. The clock
+remains as a floor. That keeps the search short, and puts new turns above the dates that 0.7.0 stored.
+
+## The shot
+
+Neighbouring frames with one id are a burst. To know that an id is unique takes all ids of the run. An index of ids on the edge nodes would have cost
+the saving path, and older logs would lack it. So each reader goes through the run's rows once, and keeps the ids' steps compressed. While ids only rise,
+nothing more is needed. Otherwise it sorts all of them whenever new frames have come, which is the part to improve if long runs with such ids are slow.
+
+Making every repeated id missing would be simple, but a run at LCLS would lose all its delays after six minutes. So a call stores the run's newest frame.
+If the beam runs and all of the call's ids are due within ten seconds of that frame, each means that shot. The span shrinks to a third of a round behind
+and a quarter ahead. Otherwise only unique ids name a shot. The others' values become missing, and the call warns.
+
+**A wrong guess:** that such a call should be refused. On a busy machine the timing tool fell a few seconds behind, and the exception ended it.
+
+## What cannot be told apart
+
+- A few old shots that are corrected by id just as their ids come round again are taken for the new ones. The manual says to correct them by frame.
+- A tool that is ahead when the ids first come round seems to correct the run's first shots. Both shots' values become missing, and nobody is told, since the
+  repeat does not exist yet.
+- Without `run`, an id still matches in every run, unless all of the call's ids have just passed in the newest.
+- A value of 0.7.0 has no moment. If its id is repeated in the run, it is now missing.
