@@ -6,6 +6,7 @@ from pathlib import Path, PurePosixPath
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
@@ -16,6 +17,7 @@ from beamloop.config.tags import TagsConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
+from beamloop.model.tags import Tagging
 from beamloop.model.value_names import MAX_VALUES, PULSE_ID, ValueType, require_name
 
 Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive", "metric"]
@@ -131,6 +133,12 @@ class Cluster(Section, frozen=True):
         for address, count in Counter(ports).items():
             if count > 1:
                 raise InputError(f"{count} nodes use {address}. Each takes its own port and the next one")
+
+    @property
+    def tagging(self) -> Tagging:
+        """Where several gateways take raw frames in turn, the one that has an acquisition's first may be down."""
+        in_turn = bool(self.instrument.standby_counters and self.detector.calibration)
+        return replace(self.tags.tagging, may_lack=in_turn and self.tags.by == "frame")
 
     def nodes(self, role: Role) -> list[Node]:
         return [node for node in self.node if node.role == role]

@@ -149,7 +149,7 @@ class Agent:
         offers += self._uncommitted()
         sequencer, stored = await resume(host, cluster, self._store, lease.term, offers, halts.values())
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
-        sequencer.on_tagging(cluster.tags.tagging, host.now())
+        sequencer.on_tagging(cluster.tagging, host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
         self._committer = committer = Committer(host, lease, self._control_log, sequencer, stored)

@@ -59,6 +59,9 @@ OUTCOME = np.dtype(
 )
 
 TAG_SHIFT, NO_TAG = 8, 255
+# A gateway sends these in place of a tag. The first: its number does not say where the frame lies in the pattern of
+# tags. The second: its modules may hold different shots.
+PHASE_UNKNOWN, JOIN_IN_DOUBT = 254, 253
 
 VERSION_SHIFT = 3
 REASON_BITS, MAX_VERSION = (1 << VERSION_SHIFT) - 1, 255 >> VERSION_SHIFT
