@@ -3,7 +3,7 @@
 import os
 import socket
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from contextlib import closing, contextmanager
 from random import Random
 
@@ -124,16 +124,40 @@ def test_a_full_port_whose_numbers_are_ahead_makes_no_other_skip():
     assert all(ring.slot_for(place, number) >= 0 for number in range(20) for place, ring in enumerate(sound))
 
 
-def test_only_a_lasting_overload_shortens_the_queue():
-    admission, limits = Admission(ring := rings(1, 1000)[0]), []
-    for tick in range(400):  # The lanes reduce 500 frames/s.
-        admission.note_returned(5, now := tick / 100)
-        if tick < 300:
+def overloaded(hold_s, capacity_hz, rate_hz=2200, n_slots=3300):
+    """Each frame waits for `hold_s`, and then for the lanes. By tick of 10 ms: the limit, the skipped and the lent."""
+    admission, lent, ticks, work = Admission(ring := rings(1, n_slots)[0]), deque(), [], 0.0
+    for tick in range(4000):
+        now, n_new = tick / 100, rate_hz // 100
+        n_taken = int(np.clip(ring.most_lent[0] - len(lent), 0, n_new))
+        lent.extend([now] * n_taken)
+        if n_taken < n_new:
             admission.note_skipped(now)
+        n_done, work = 0, work % 1 + capacity_hz(now) / 100
+        while n_done + 1 <= work and lent and lent[0] + hold_s <= now:
+            n_done += 1
+            lent.popleft()
+        if n_done:
+            admission.note_returned(n_done, now)
         admission.decide(now)
-        limits.append(int(ring.most_lent[0]))
-    assert set(limits[:100]) == set(limits[360:]) == {1000}
-    assert limits[110:340] == pytest.approx([150] * 230, abs=3)
+        ticks.append((ring.most_lent[0], n_new - n_taken, len(lent)))
+    return np.array(ticks).T
+
+
+def test_only_a_lasting_overload_shortens_the_queue():
+    limits, skipped, lent = overloaded(0, lambda now: 1000 if now < 30 else 4000)
+    assert set(limits[: skipped.nonzero()[0][0] + 100]) == set(limits[3100:]) == {3300}
+    assert lent[800:3000].min() > 250  # The lanes never run dry,
+    assert lent[800:3000].max() <= 620  # and no frame waits for much more than 0.6 s.
+
+
+@pytest.mark.parametrize("hold_s", [0, 0.25, 0.35, 0.6, 1.2])
+@pytest.mark.parametrize("capacity_hz", [20, 200, 1500])
+@pytest.mark.parametrize("lasts_s", [7, 8.3, 15])
+def test_an_overload_ends_with_its_cause_however_long_frames_are_held(hold_s, capacity_hz, lasts_s):
+    _, skipped, _ = overloaded(hold_s, lambda now: capacity_hz if 2 < now < 2 + lasts_s else 3000)
+    assert skipped.any()
+    assert skipped.nonzero()[0][-1] / 100 < 2 + lasts_s + 10
 
 
 class Module:

@@ -1,8 +1,11 @@
 """Decides how much of the ring the ports may fill. They skip the frames that would go beyond that. No I/O.
 
 A short stall may fill the whole ring, and then costs nothing. In a lasting overload a full ring would only make every
-result late, so it then holds no more than the lanes reduce in `_QUEUE_S`. That includes the frames which wait for a
+result late, so it is then limited to what the lanes reduce in `_QUEUE_S`. That includes the frames which wait for a
 slow port, so such a port is relieved too.
+
+But frames also stay in the ring without being worked on, as while a knob is read back. A limit can then itself be why
+few frames get through. So it is doubled again and again, and is taken back only when that has brought no more frames.
 """
 
 import math
@@ -13,6 +16,8 @@ from beamloop.adapters.sls.ring import Ring
 _LASTING_S, _RELIEVED_S = 1.0, 0.5
 _QUEUE_S, _AVERAGED_S = 0.3, 0.6
 _LEAST_QUEUE_FRAMES = 32
+_LEAST_GAIN = 1.25
+_LONGEST_STAY_S = 2.0
 
 
 class Admission:
@@ -22,6 +27,8 @@ class Admission:
         self._ring = ring
         self._returns = deque[tuple[float, int]]()  # When the lanes gave frames back, and how many.
         self._skipping_since, self._skipped_at = math.inf, -math.inf
+        self._most, self._review_at = math.inf, -math.inf
+        self._rate_to_beat = 0.0  # Frames a second. It is 0 unless the limit has just been doubled.
 
     def note_returned(self, n_frames: int, now: float) -> None:
         self._returns.append((now, n_frames))
@@ -34,8 +41,19 @@ class Admission:
             self._returns.popleft()
         if now > self._skipped_at + _RELIEVED_S:
             self._skipping_since = math.inf
-        most = self._ring.layout.n_slots
-        if self._returns and now > self._skipping_since + _LASTING_S:
-            queue = sum(count for _, count in self._returns) * _QUEUE_S / _AVERAGED_S
-            most = min(most, max(round(queue), _LEAST_QUEUE_FRAMES))
-        self._ring.most_lent[0] = most
+        if not self._returns or now <= self._skipping_since + _LASTING_S:
+            self._most, self._review_at = math.inf, -math.inf
+        elif now >= self._review_at:
+            self._review(sum(count for _, count in self._returns) / _AVERAGED_S, now)
+        self._ring.most_lent[0] = min(self._most, self._ring.layout.n_slots)
+
+    def _review(self, rate: float, now: float) -> None:
+        before, shortest = min(self._most, self._ring.layout.n_slots), max(rate * _QUEUE_S, _LEAST_QUEUE_FRAMES)
+        if self._most == math.inf:
+            self._most, self._rate_to_beat = shortest, 0.0
+        elif rate > self._rate_to_beat:
+            self._most, self._rate_to_beat = 2 * before, _LEAST_GAIN * rate
+        else:  # It goes back further than it rose, so that it also follows a lasting fall of the rate.
+            self._most, self._rate_to_beat = max(before / 3, shortest), 0.0
+        # The new limit shows in the rate once the frames that are in the ring have left it.
+        self._review_at = now + min(before / rate, _LONGEST_STAY_S) + _AVERAGED_S
