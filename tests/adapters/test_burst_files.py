@@ -8,9 +8,11 @@ import h5py
 import numpy as np
 import pytest
 
+from beamloop.adapters.files import open_frames
 from beamloop.adapters.replay.setup import Request, prepare
 from beamloop.cli.calibrate import calibrate
 from beamloop.errors import InputError
+from beamloop.science.geometry import parse_geometry
 from tests.adapters.test_jungfrau_raw import DETECTOR, GAIN, PEDESTAL, PHOTON_EV, crystals  # noqa: F401
 
 
@@ -45,3 +47,24 @@ def test_bursts_are_calibrated_replayed_and_exported_with_each_frames_own_cell(t
     other = DETECTOR.write(tmp_path, "other", words)
     with pytest.raises(InputError, match="storage cell 3, for which the calibration has no constants"):
         prepare(Request([other], None, tmp_path / "a.geom", calibration=tmp_path / "a.npz"), tmp_path)
+
+
+def test_a_frame_that_a_module_missed_costs_only_that_modules_pixels(tmp_path):
+    frames, cells = (
+        np.full((4, 2, 8, 16), 3000, "u2"),
+        np.array([[15, 15], [0, 255], [255, 255], [0, 0]], "u1"),
+    )
+    frames[cells == 255] = 0
+    with h5py.File(tmp_path / "run.cxi", "w") as file:
+        file["entry_1/data_1/data"], file["entry_1/cellId"] = frames, cells
+    lines = "min_fs = 0", "max_fs = 15", "min_ss = 0", "max_ss = 7", "corner_x = 0", "fs = +1x", "ss = +1y"
+    panels = "".join(
+        f"m{n}/{it}\n" for n in range(2) for it in (*lines, f"dim1 = {n}", f"corner_y = {8 * n}")
+    )
+    common = (
+        "clen = 0.1\nphoton_energy = 9000\nres = 1e4\nadu_per_photon = 1\ndim0 = %\ndim2 = ss\ndim3 = fs\n"
+    )
+    file = open_frames(tmp_path / "run.cxi", parse_geometry(common + panels))
+    assert (file.events.tolist(), file.cells.tolist()) == ([0, 1, 3], [15, 0, 0])
+    assert [frame[::8, 0].tolist() for frame in file.frames()] == [[3000, 3000], [3000, 0xFFFF], [3000, 3000]]
+    assert "missed 2 frames" in file.notes[0]

@@ -73,6 +73,10 @@ def recorded(folder, count, lost, across=1, down=2, per_file=100, **facts):
     return folder / "run_master_0.h5"
 
 
+def geometry_for(across, down=2):
+    return tiled_geometry((down * PORT[0], across * PORT[1]), 0.075, 100.0, 9000)
+
+
 def expected(index, lost, across=1, down=2):
     ports = np.array([pixels(index, port) for port in range(across * down)])
     for port, own in enumerate(ports):
@@ -92,9 +96,15 @@ def assert_holds(file, events, lost, **ports):
 def test_the_rows_of_lost_packets_are_masked_though_the_file_is_not_padded(tmp_path, name, across):
     lost = {(1, 1): range(8, 24), (2, 0): [0, 63]}
     recorded(tmp_path, 3, lost, across)
-    file = open_frames(tmp_path / name, None)
+    file = open_frames(tmp_path / name, geometry_for(across))
     assert_holds(file, [0, 1, 2], lost, across=across)
     assert "2 frames lack packets" in file.notes[0]
+
+
+@pytest.mark.parametrize("has_geometry", [False, True])
+def test_modules_that_lie_side_by_side_are_stacked_unless_the_geometry_is_so_wide(tmp_path, has_geometry):
+    master = recorded(tmp_path, 2, lost := {(1, 2): [5]}, across=2)
+    assert_holds(open_frames(master, geometry_for(1, 4) if has_geometry else None), [0, 1], lost, down=4)
 
 
 def test_frames_of_which_no_packet_came_are_left_out(tmp_path):
@@ -123,7 +133,7 @@ def test_the_frames_beyond_the_masters_end_are_read_if_the_first_port_discarded_
 @pytest.mark.parametrize("across", [1, 2])
 def test_the_other_ports_are_read_if_the_first_caught_nothing(tmp_path, across):
     lost = {(index, 0): None for index in range(4)}
-    file = open_frames(recorded(tmp_path, 4, lost, across, per_file=3), None)
+    file = open_frames(recorded(tmp_path, 4, lost, across, per_file=3), geometry_for(across))
     assert_holds(file, [0, 1, 2, 3], lost, across=across)
 
 

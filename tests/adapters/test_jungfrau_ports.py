@@ -2,6 +2,8 @@
 
 import os
 import socket
+import subprocess
+import sys
 import time
 from collections import defaultdict, deque
 from contextlib import closing, contextmanager
@@ -14,10 +16,14 @@ import zmq
 from beamloop.adapters.sls.admission import Admission
 from beamloop.adapters.sls.flashes import Flashes
 from beamloop.adapters.sls.lockstep import Lockstep
+from beamloop.adapters.sls.port import PortReader
+from beamloop.adapters.sls.reports import REPORT
 from beamloop.adapters.sls.ring import NO_ROOM, Layout, Ring
 from beamloop.adapters.sls.subscriber import Subscriber
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError
+from tests.adapters.sls import Detector
+from tests.adapters.test_jungfrau_stream import Message
 
 
 @contextmanager
@@ -224,3 +230,30 @@ def test_a_sample_of_flashes_will_do_only_while_the_ports_are_known_to_be_in_ste
     assert lockstep.masked == {0}
     lockstep.begin()
     assert not any(in_step_after_each(range(17_000, 20_000), late=1))
+
+
+def test_two_ports_that_have_changed_places_write_to_their_new_ones():
+    ring, detector, reports = Ring(Layout(2, 256, 8, 8)), Detector(1, 2), []
+    pixels = np.zeros((256, 1024), np.uint16)
+    reader = PortReader(ring, 0, reports.append, time.monotonic)
+    claim = f"import fcntl, sys; fcntl.lockf({ring.descriptor}, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, int(sys.argv[1]))"
+
+    def is_free(place):
+        run = subprocess.run(
+            [sys.executable, "-c", claim, str(place)], pass_fds=[ring.descriptor], capture_output=True
+        )
+        return not run.returncode
+
+    for place in 0, 1:
+        reader.take(Message(detector.message(place, 1 + place, 0, 0.0, pixels), 0.0))
+        assert (is_free(place), is_free(1 - place)) == (False, True)
+    os.close(ring.descriptor)
+
+
+def test_the_stream_may_give_a_bunch_id_as_a_double():
+    ring, reports = Ring(Layout(1, 256, 8, 8, has_pulse_ids=True)), bytearray()
+    bits = int(np.float64(20_000_000_001).view(np.int64))
+    message = Detector(1, 1).message(0, 1, 0, 0.0, np.zeros((256, 1024), np.uint16), detSpec1=bits)
+    PortReader(ring, 0, reports.extend, time.monotonic).take(Message(message, 0.0))
+    os.close(ring.descriptor)
+    assert np.frombuffer(reports, REPORT)["pulse_id"].tolist() == [20_000_000_001]

@@ -77,7 +77,7 @@ class Hutch(Beamline):
             counters, pipes = self.cluster.instrument.counters, [bytearray() for _ in PORTS]
             ring = Ring(Layout(len(PORTS), 256, BUFFER_FRAMES, 8, stride=len(counters), has_pulse_ids=True))
             os.close(ring.descriptor)
-            ring.claim, ring.clear_at[:] = lambda place: True, math.inf
+            ring.claim, ring.release, ring.clear_at[:] = lambda place: True, lambda place: None, math.inf
             ports = [PortReader(ring, port, pipes[port].extend, host.now) for port in PORTS]
             self.machines[place] = SimpleNamespace(ring=ring, ports=ports, now=host.now)
             turns = Turns(host, counters, place, len(PORTS)) if len(counters) > 1 else None

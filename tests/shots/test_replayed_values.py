@@ -1,5 +1,6 @@
 """What a replay takes from a file besides its frames."""
 
+import struct
 from dataclasses import replace
 
 import h5py
@@ -64,3 +65,39 @@ def test_a_jungfraus_bunch_id_is_its_pulse_id(tmp_path, bunch, values):
         raw.write(bunch.to_bytes(8, "little"))
     opened = open_frames(master, None)
     assert {name: it.tolist() for name, it in with_values(opened, {}, None).values.items()} == values
+
+
+@pytest.mark.parametrize(("groups", "data"), [(["tag-9", "tag-10"], "/%/data"), (["shot"], "/shot/data")])
+def test_a_scalar_beside_each_frame_is_its_value(tmp_path, groups, data):
+    geometry = parse_geometry(tiled_geometry((16, 16), 0.4, 100.0, 9000).text(data=data))
+    with h5py.File(tmp_path / "run.h5", "w") as written:
+        for number, group in enumerate(groups):
+            written.update({f"{group}/data": np.ones((16, 16), np.int32), f"{group}/delay": number + 0.5})
+    places = {"delay_ps": data.replace("data", "delay")}
+    found = with_values(open_frames(tmp_path / "run.h5", geometry), places, geometry)
+    assert found.values["delay_ps"].tolist() == [0.5, 1.5][: len(groups)]
+
+
+def with_bunch_ids(folder, layout, by_port):
+    """A JUNGFRAU's file of one frame."""
+    master = (detector := Detector()).write(folder, "run", np.zeros((1, *detector.shape), np.uint16))
+    for port, bunch in enumerate(by_port):
+        with (folder / f"run_d{port}_f0_0.raw").open("r+b") as raw:
+            raw.seek(16)
+            raw.write(struct.pack(layout, bunch))
+    return open_frames(master, None)
+
+
+@pytest.mark.parametrize(
+    ("layout", "bunch"), [("<d", 20_000_000_001), ("<d", 1), ("<q", 4_760_000_000_000_000_001)]
+)
+def test_a_bunch_id_may_be_a_double(tmp_path, layout, bunch):
+    assert with_bunch_ids(tmp_path, layout, [bunch] * 4).values["pulse_id"].tolist() == [bunch]
+
+
+@pytest.mark.parametrize("late", [[], [0], [2, 3]])
+def test_a_port_with_another_bunch_id_is_masked(tmp_path, late):
+    file = with_bunch_ids(tmp_path, "<q", [7000 + (port in late) for port in range(4)])
+    assert file.values["pulse_id"].tolist() == [7000]
+    assert np.flatnonzero(next(file.frames()).reshape(4, -1).any(axis=1)).tolist() == late
+    assert sum("pulse id differs" in note for note in file.notes) == len(late)

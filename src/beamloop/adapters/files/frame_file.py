@@ -8,6 +8,7 @@ from typing import Literal
 import numpy as np
 
 from beamloop.adapters.files.headers import Header
+from beamloop.adapters.files.series import Stack
 from beamloop.science.geometry import Geometry
 from beamloop.science.reduction.photons import Array
 
@@ -38,6 +39,7 @@ class FrameFile:
     cells: Array | None = None  # Each frame's storage cell, if the frames are raw and the file records it.
     settings: frozenset[int] = frozenset()  # slsReceiver's files only: those that its modules record.
     is_hdf5: bool = False
+    stacks: tuple[Stack, ...] = ()  # The HDF5 datasets of its frames.
     monitor: Array | float = np.nan  # The beam monitor: one for each frame, or one for all.
     values: Mapping[str, Array] = field(default_factory=dict)  # By name, a number for each frame.
 

@@ -4,6 +4,7 @@ In any of these paths, `%` stands for the name of a shot's group.
 """
 
 import re
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -41,15 +42,23 @@ def header_values(file: Any, geometry: Geometry, header: HeaderValue, series: Se
         values = nexus.for_events(nexus.numbers(file.get(path)), numbers, path)
         return np.broadcast_to(header.convert(values), len(numbers))
 
-    if "%" not in header.path:
-        if file.get(header.path) is None:
-            raise InputError(f"It has no {header.path}.")
-        return stored(header.path, events)
-    parts = []
-    for stack in series.stacks:
+    if "%" not in header.path and file.get(header.path) is None:
+        raise InputError(f"It has no {header.path}.")
+    return np.concatenate(
+        [stored(*place) for place in places_of(header.path, geometry, series.stacks, events)]
+    )
+
+
+def places_of(
+    path: str, geometry: Geometry | None, stacks: Sequence[Stack], events: Array
+) -> Iterator[tuple[str, Array]]:
+    """The datasets that a path names for these frames, each with the rows of those frames."""
+    if "%" not in path or not (geometry and stacks):
+        yield path, events
+        return
+    for stack in stacks:
         start, stop = np.searchsorted(events, (stack.first, stack.first + stack.written.count))
-        parts.append(stored(_for_shot(header.path, geometry, stack), events[start:stop] - stack.first))
-    return np.concatenate(parts)
+        yield _for_shot(path, geometry, stack), events[start:stop] - stack.first
 
 
 def named_masks(file: Any, geometry: Geometry | None, stack: Stack) -> list[Any]:

@@ -27,6 +27,7 @@ from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
 from beamloop.science.reduction.photons import Array
 
 _USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
+_NO_CELL = 255  # At European XFEL, of a frame that a module has missed. Its pixels are zeros.
 
 
 @dataclass(frozen=True)
@@ -119,6 +120,16 @@ def open_hdf5(
         notes = tuple(note for part in parts for note in _account_for(file, part, skip_absent))
         notes += tuple(_other_place(file, geometry, parts[0].series))
         events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
+        listed = _listed_cells(file, series, ignored)
+        missed = np.zeros((series.count, 1), bool) if listed is None else listed == _NO_CELL
+        if n_missed := int(missed[events].any(axis=1).sum()):
+            if not (len(parts) == 1 and series.axes.modules and missed.shape[1] == series.stored_shape[0]):
+                missed = missed.any(axis=1, keepdims=True)  # Nothing says which pixels are that module's.
+            if not len(events := events[~missed[events].all(axis=1)]):
+                raise InputError(f"Every frame of {path} was missed: its storage cell is {_NO_CELL}.")
+            notes += (
+                f"{path}: modules have missed {n_missed:,} frames, which are masked there or left out.",
+            )
 
         # What the geometry states or points to comes first; the NXmx headers only fill in.
         def distance_mm() -> Array | float:
@@ -151,8 +162,8 @@ def open_hdf5(
         adu_per_photon, other_units = readers[0].scaling.own_scale(known_ev)
         sign_of_stages = getattr(readers[0].companions.sign_of_stages, "name", "")
         is_rescaled = any(reader.scaling.changes_values for reader in readers)
-        if (cells := storage_cells_of(daq_rec)) is None:
-            cells = _listed_cells(file, series, events, ignored)
+        if (cells := storage_cells_of(daq_rec)) is None and listed is not None:
+            cells = np.where(missed, 0, listed)[events].max(axis=1)
 
     def frames() -> Iterator[Array]:
         with opened(path) as file:
@@ -162,6 +173,8 @@ def open_hdf5(
             stored = map(_joined, zip(*(reader.stored(events) for reader in readers), strict=True))
             for event, place, frame in zip(events.tolist(), series.places(events), stored, strict=True):
                 frame = flagged(frame, maps.failing(*place, frame) if maps else None)
+                if missed[event].any():
+                    frame = flagged(frame, missed[event].repeat(len(frame) // missed.shape[1]))
                 if limits:
                     frame = flagged(frame, limits.failing(frame))
                 yield flagged(_corrected(frame, event, readers))
@@ -185,6 +198,7 @@ def open_hdf5(
         is_rescaled,
         stores_integers=series.stacks[0].written.dtype.kind != "f",
         cells=cells,
+        stacks=tuple(series.stacks),
     )
 
 
@@ -304,14 +318,14 @@ def _modules(file: Any, parts: list[_Part], events: Array) -> list[Module]:
     return modules
 
 
-def _listed_cells(file: Any, series: Series, events: Array, ignored: Collection[str]) -> Array | None:
+def _listed_cells(file: Any, series: Series, ignored: Collection[str]) -> Array | None:
     """The storage cells as European XFEL lists them: a row for each frame, with 0 for a module that is absent."""
     if series.stacks[0].written.dtype.kind != "u":
         return None  # Corrected frames have lost their cells' pedestals.
     fields = Fields([*groups_beside(file, series.stacks[0].name), file.get("entry_1")], ignored)
     if (cells := fields.first("memoryCell|cellId")) is None or cells.shape[:1] != (series.count,):
         return None
-    return np.asarray(cells[()].reshape(series.count, -1)[events].max(axis=1))
+    return np.asarray(cells[()].reshape(series.count, -1))
 
 
 def _corrected(frame: Array, event: int, readers: list[_PartReader]) -> Array:

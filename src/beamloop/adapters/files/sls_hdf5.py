@@ -86,6 +86,10 @@ def open_sls_hdf5(
     else:
         sources = [[source] for source in _parts_of_images(images, layout)]
     ports = [_read_port(own, layout.port_rows) for own in sources]
+    if (
+        not geometry or geometry.shape[1] <= COLUMNS
+    ):  # Only a geometry that is so wide keeps them side by side.
+        layout = layout._replace(ports_across=1)
     has_settings = Fields([group], ()).first(_SETTINGS) is not None
     return replace(joined_ports(path, ports, layout, has_settings), sign_of_stages=_TYPE)
 

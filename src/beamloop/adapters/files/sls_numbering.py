@@ -1,17 +1,34 @@
-"""Tells by their timestamps whether a JUNGFRAU's ports mean the same shot by a frame number. No I/O.
+"""Tells by their timestamps and pulse ids whether a JUNGFRAU's ports mean the same shot by a frame number. No I/O.
 
 Each module numbers its own frames, and has its own clock unless the modules are synchronised. So a port is trusted if
 its timestamp is the others', or if it began with their number and they have no common clock to contradict it. From then
 on, its clock must keep its distance from theirs. A missed trigger changes that by a whole period.
 """
 
-from collections.abc import Mapping
+import struct
+from collections.abc import Mapping, Sequence
 from statistics import median_low, mode
 
 # Timestamps count ticks of 100 ns.
 _SAME_CLOCK_TICKS = 100
 _SAME_SHOT_TICKS = 2000  # Frames are at least twice as far apart.
 TICK_DRIFT = 2e-4  # The most that two clocks are taken to differ in pace.
+_WHOLE_DOUBLES = range(0x3FF0 << 48, 0x42F0 << 48)  # The bits of 1.0 and of 2 ** 48.
+
+
+def pulse_id_of(bunch_id: int) -> int:
+    """0 if the header has none. SwissFEL's timing system writes a double into these eight bytes."""
+    if (
+        bunch_id in _WHOLE_DOUBLES
+        and (number := struct.unpack("<d", struct.pack("<q", bunch_id))[0]).is_integer()
+    ):
+        return int(number)
+    return bunch_id if 0 < bunch_id < 1 << 63 else 0
+
+
+def usual_pulse_id(pulse_ids: Sequence[int]) -> int:
+    """That of most ports, or 0. A module that began late has the later shot, so the lower id wins a tie."""
+    return max(sorted(set(pulse_ids) - {0}), key=pulse_ids.count, default=0)
 
 
 class Numbering:

@@ -16,7 +16,7 @@ import numpy as np
 from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.adapters.files.headers import Header
 from beamloop.adapters.files.jungfrau import high_gain_of
-from beamloop.adapters.files.sls_numbering import Numbering
+from beamloop.adapters.files.sls_numbering import Numbering, pulse_id_of, usual_pulse_id
 from beamloop.errors import InputError
 from beamloop.model.value_names import PULSE_ID
 from beamloop.model.values import MISSING_INT
@@ -59,23 +59,28 @@ def joined_ports(path: Path, ports: list[Port], layout: Layout, has_settings: bo
     numbers = np.unique(headers["number"][headers["number"] <= last])
     records, n_caught = np.full((len(numbers), len(ports)), -1), np.zeros((len(numbers), len(ports)))
     settings, all_settings = np.zeros((len(numbers), 1), np.uint32), set[int]()
-    bunches = np.zeros(len(numbers), np.int64)  # 0 unless a timing system gives the modules its pulse ids.
+    pulse_ids = np.zeros(records.shape, np.int64)  # 0 unless a timing system gives them to the modules.
     for place, port in enumerate(ports):
         caught = _caught(port.headers, layout.port_rows).sum(axis=1)
         fullest_last = np.argsort(caught, kind="stable")[np.count_nonzero(caught == 0) :]
         frames = np.searchsorted(numbers, port.headers["number"][fullest_last])
         records[frames, place], n_caught[frames, place] = fullest_last, caught[fullest_last]
         settings[frames, 0] = own = port.headers["settings"][fullest_last] & SETTING_BITS
-        np.maximum.at(bunches, frames, port.headers["bunch"][fullest_last])
+        pulse_ids[frames, place] = list(map(pulse_id_of, port.headers["bunch"][fullest_last].tolist()))
         all_settings.update(own.tolist() if has_settings else ())
     _require_same_shots(path, ports, records)
+    usual = np.array([usual_pulse_id(own) for own in pulse_ids.tolist()], np.int64)
+    of_other_shots = (pulse_ids != 0) & (pulse_ids != usual[:, np.newaxis])
+    records[of_other_shots], n_caught[of_other_shots] = -1, 0
     share = n_caught.mean(axis=1) * ROWS_A_PACKET * MODULE_ROWS / (layout.port_rows * layout.rows_read)
     if not (kept := share >= LEAST_SHARE).any():
         raise InputError(
             f"{path} has no frame of which at least half was caught. Check the ports' files beside it. After a "
             "partial readout (readnrows), give the master file, which says how many rows were read."
         )
-    notes = _notes(int(numbers[-1] - numbers[0] + 1 - kept.sum()), int((share[kept] < 1).sum()), layout)
+    notes = _notes(
+        int(numbers[-1] - numbers[0] + 1 - kept.sum()), int((share[kept] < 1).sum()), of_other_shots, layout
+    )
     unset = Header(np.array([np.nan]), "slsReceiver's files do not record it.")
     return FrameFile(
         path,
@@ -88,7 +93,7 @@ def joined_ports(path: Path, ports: list[Port], layout: Layout, has_settings: bo
         high_gain=high_gain_of(settings[kept]) if has_settings else None,
         cells=_cells(path, ports, records[kept]) if has_settings else None,
         settings=frozenset(all_settings),
-        values={PULSE_ID: np.where(bunches, bunches, MISSING_INT)[kept]} if bunches.any() else {},
+        values={PULSE_ID: np.where(usual, usual, MISSING_INT)[kept]} if usual.any() else {},
     )
 
 
@@ -117,7 +122,12 @@ def has_packets(headers: Array) -> Array:
     return np.asarray(headers["caught"].any(axis=1))
 
 
-def _notes(n_left_out: int, n_masked: int, layout: Layout) -> Iterator[str]:
+def _notes(n_left_out: int, n_masked: int, of_other_shots: Array, layout: Layout) -> Iterator[str]:
+    for port in np.flatnonzero(of_other_shots.any(axis=0)):
+        yield (
+            f"Port {port} is masked in {of_other_shots[:, port].sum():,} frames, since its pulse id differs from the "
+            "other ports'. Arm all modules before the first trigger."
+        )
     if n_left_out:
         yield f"{n_left_out:,} frames are left out, since less than half of each was caught."
     if n_masked:

@@ -10,6 +10,7 @@ import numpy as np
 
 from beamloop.adapters.export.cxi import MONITOR, VALUES
 from beamloop.adapters.files import FrameFile
+from beamloop.adapters.files.geometry_paths import places_of
 from beamloop.adapters.files.hdf5_file import opened
 from beamloop.errors import InputError
 from beamloop.model.value_names import PULSE_ID, ValueType, require_name
@@ -46,8 +47,8 @@ def with_values(file: FrameFile, places: Mapping[str, str], geometry: Geometry |
         values = {**file.values}
         for name, path in ({"monitor": MONITOR, PULSE_ID: f"{beside}/{PULSE_ID}"} | usual).items():
             with suppress(InputError):
-                values[name] = _column(source, name, path, file)
-        values |= {name: _column(source, name, path, file) for name, path in places.items()}
+                values[name] = _column(source, name, path, file, geometry)
+        values |= {name: _column(source, name, path, file, geometry) for name, path in places.items()}
     return replace(file, monitor=values.pop("monitor", np.nan), values=values)
 
 
@@ -57,12 +58,15 @@ def declared_for(files: Sequence[FrameFile]) -> dict[str, ValueType]:
     return {name: "float" if name in floats else "int" for name, _ in columns}
 
 
-def _column(source: Any, name: str, path: str, file: FrameFile) -> Array:
-    dataset = source.get(path)
-    shape = getattr(dataset, "shape", None)
-    if not shape or shape[1:] not in ((), (1,)) or shape[0] <= file.events.max(initial=-1):
-        raise InputError(f"{file.path} has no dataset {path} with a number for each frame.")
-    column = np.asarray(dataset[()]).reshape(-1)[file.events]
+def _column(source: Any, name: str, path: str, file: FrameFile, geometry: Geometry | None) -> Array:
+    """A `%` in the path stands for each shot's group. A group or file of one frame may hold a scalar."""
+    parts = []
+    for own, rows in places_of(path, geometry, file.stacks, file.events):
+        shape = getattr(dataset := source.get(own), "shape", None)
+        if shape is None or shape[1:] not in ((), (1,)) or dataset.size <= rows.max(initial=-1):
+            raise InputError(f"{file.path} has no dataset {own} with a number for each frame.")
+        parts.append(np.asarray(dataset[()]).reshape(-1)[rows])
+    column = np.concatenate(parts)
     pack_values(
         file.events, {"beam_monitor" if name == "monitor" else name: column}
     )  # It refuses what does not fit.

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.adapters.files.sls_numbering import TICK_DRIFT
+from beamloop.adapters.files.sls_numbering import TICK_DRIFT, usual_pulse_id
 from beamloop.adapters.files.sls_ports import LEAST_SHARE
 from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.buffer import Frame, Free
@@ -273,8 +273,7 @@ class Acquisitions:
         """The frame's pulse id, and the places that hold another shot, each with what shows that."""
         if 0 not in pulse_ids and min(pulse_ids) == max(pulse_ids):
             return pulse_ids[0], {}
-        # A module that began late has the later shot, so the lower id wins a tie.
-        usual = max(sorted(set(pulse_ids) - {0}), key=pulse_ids.count, default=0)
+        usual = usual_pulse_id(pulse_ids)
         return usual, {
             place: troubles.OTHER_PULSE if own else troubles.OUT_OF_STEP
             for place, own in enumerate(pulse_ids)

@@ -48,7 +48,10 @@ class Admission:
         self._ring.most_lent[0] = min(self._most, self._ring.layout.n_slots)
 
     def _review(self, rate: float, now: float) -> None:
-        before, shortest = min(self._most, self._ring.layout.n_slots), max(rate * _QUEUE_S, _LEAST_QUEUE_FRAMES)
+        before, shortest = (
+            min(self._most, self._ring.layout.n_slots),
+            max(rate * _QUEUE_S, _LEAST_QUEUE_FRAMES),
+        )
         if self._most == math.inf:
             self._most, self._rate_to_beat = shortest, 0.0
         elif rate > self._rate_to_beat:

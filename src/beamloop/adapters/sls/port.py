@@ -15,6 +15,7 @@ from typing import NoReturn, Protocol
 
 import msgspec
 
+from beamloop.adapters.files.sls_numbering import pulse_id_of
 from beamloop.adapters.gateway.launching import be_child
 from beamloop.adapters.sls.flashes import Flashes
 from beamloop.adapters.sls.header import Part, parse_header
@@ -103,7 +104,7 @@ class PortReader:
                 # The stream does not say which packets were lost. So a part counts only if padding shows each of them.
                 elif (pixels.reshape(n_packets, -1).min(axis=1) == MISSING).sum() != n_lost:
                     slot = MASKED
-        pulse_id = part.det_spec1 if self._ring.layout.has_pulse_ids and 0 < part.det_spec1 < 1 << 63 else 0
+        pulse_id = pulse_id_of(part.det_spec1) if self._ring.layout.has_pulse_ids else 0
         report = part_report(part, Arrival(slot, arrived_at, published_after, flash, pulse_id))
         if slot >= 0:
             self._ring.lent[part.place, slot] = True
@@ -118,8 +119,10 @@ class PortReader:
         return -1
 
     def _slot_for(self, part: Part) -> int:
-        if part.place != self._place and self._ring.claim(part.place):
-            self._place = part.place
+        if part.place != self._place and part.packet_number:
+            # It lets go first, since two ports may have changed places.
+            self._ring.release(self._place)
+            self._place = part.place if self._ring.claim(part.place) else -1
         if part.place != self._place or not part.packet_number:
             return MASKED
         return self._ring.slot_for(part.place, part.frame_number)

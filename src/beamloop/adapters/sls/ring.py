@@ -89,12 +89,16 @@ class Ring:
             self.most_lent[0] = n_slots
 
     def claim(self, place: int) -> bool:
-        """Make this process the only one that writes to a place, for as long as it lives. False if another is."""
+        """Make this process the only one that writes to a place, until it releases it or ends. False if another is."""
         try:
             fcntl.lockf(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, place)
         except (BlockingIOError, PermissionError):
             return False
         return True
+
+    def release(self, place: int) -> None:
+        if place >= 0:
+            fcntl.lockf(self.descriptor, fcntl.LOCK_UN, 1, place)
 
     def slot_for(self, place: int, frame_number: int) -> int:
         """Where a port is to put its part of this frame. It may be `NO_ROOM`."""
