@@ -36,7 +36,7 @@ class SteeredHutch(Hutch):
         self.cluster, self.edge_options = replace(self.cluster, detector=detector, folder=str(folder)), {}
 
     def further_jobs(self, host, coordinator):
-        return [keep_steering(host, self.cluster, coordinator.acquisitions.dead_modules)]
+        return [keep_steering(host, self.cluster, lambda: coordinator.dead_ports, 256)]
 
     async def acquire_in(self, mode, count):
         settings, _, pedestal, gain = MODES[mode]

@@ -21,8 +21,8 @@ from beamloop.adapters.sls.coordinator import Coordinator
 from beamloop.adapters.sls.handover import RingSource
 from beamloop.adapters.sls.port import PortReader
 from beamloop.adapters.sls.ring import Layout, Ring
+from beamloop.adapters.sls.shared_runs import SharedRuns
 from beamloop.adapters.sls.stale_packets import StalePackets
-from beamloop.adapters.sls.turns import Turns
 from beamloop.edge.lane import Lane
 from beamloop.errors import InputError
 from beamloop.science.calibration import Jungfrau
@@ -80,11 +80,11 @@ class Hutch(Beamline):
             ring.claim, ring.release, ring.clear_at[:] = lambda place: True, lambda place: None, math.inf
             ports = [PortReader(ring, port, pipes[port].extend, host.now) for port in PORTS]
             self.machines[place] = SimpleNamespace(ring=ring, ports=ports, now=host.now)
-            turns = Turns(host, counters, place, len(PORTS)) if len(counters) > 1 else None
-            coordinator = Coordinator(host, ring, [partial(emptied, pipe) for pipe in pipes], turns)
+            shared = SharedRuns(host, self.cluster, place, len(PORTS)) if len(counters) > 1 else None
+            coordinator = Coordinator(host, ring, [partial(emptied, pipe) for pipe in pipes], shared)
             sources = [RingSource(ring, lane, coordinator.answer).fetch for lane in range(2)]
             options = {"place": place, "first_lane": first_lane} | (
-                {"add_routes": turns.add_routes} if turns else {}
+                {"add_routes": shared.add_routes} if shared else {}
             )
             async with serving.alongside(coordinator.run(), *self.further_jobs(host, coordinator)):
                 await serving.run(host, self.cluster, sources, None, hang_up=coordinator.hang_up, **options)

@@ -26,7 +26,7 @@ async def test_each_acquisition_is_one_whole_run_whichever_machine_gets_its_firs
     for count in counts:
         await hutch.acquire(count, first)
         first += count * (not has_ids)
-        await asyncio.sleep(0.2 if count >= len(MACHINES) else 1.2)
+        await asyncio.sleep(0.2)
     assert await hutch.counts_when_final() == [[count, count] for count in counts]
     assert list(map(hutch.numbers.get, range(62))) == [number for count in counts for number in range(count)]
     assert not hutch.masked

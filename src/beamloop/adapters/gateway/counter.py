@@ -7,15 +7,14 @@ receivers, since one that is silent cannot tell a restarted gateway that it hold
 import asyncio
 import logging
 from collections.abc import Sequence
-from contextlib import suppress
 
-import msgspec
 from msgspec.structs import replace
 
 from beamloop.adapters.gateway.clock import ReadClock
 from beamloop.adapters.gateway.group import Group
 from beamloop.adapters.gateway.lateness import PATIENCE_S, UNDATED, Lateness
 from beamloop.adapters.gateway.lead import ANSWER_WITHIN_S, Lead
+from beamloop.adapters.gateway.notes import Notes
 from beamloop.adapters.gateway.protocol import (
     Arming,
     AskLead,
@@ -44,12 +43,10 @@ _READ_CLOCK_EVERY_S = (
 
 
 def copy_on_disk(host: Host) -> BookCopy | None:
-    copy = None
-    with suppress(OSError, msgspec.DecodeError):
-        resumed = msgspec.msgpack.decode(host.disk.read(_SERIES_FILE), type=Arming)
-        copy = BookCopy([Noted(resumed, resumed.first_frame, resumed.run)], 1, [])
-        copy = replace(copy, holders=msgspec.msgpack.decode(host.disk.read(_HOLDERS_FILE), type=Holders))
-    return copy
+    if not (resumed := (notes := Notes(host)).read(_SERIES_FILE, Arming)):
+        return None
+    holders = notes.read(_HOLDERS_FILE, Holders) or {}
+    return BookCopy([Noted(resumed, resumed.first_frame, resumed.run)], 1, [], holders=holders)
 
 
 class Counter:
@@ -71,8 +68,7 @@ class Counter:
         self._lead = Lead(place, self._stream, host.random, copy, host.now())
         if not self._others:
             self._lead.lead_alone(host.now())
-        self._written = self._files(copy.entries[-1].arming, copy.holders) if copy else self._files(None, {})
-        self._writing = asyncio.Lock()
+        self._notes = Notes(host)
         self.router = Router()
         self.router.call(ReportSightings, lambda report, _: self._note(report))
         self.router.call(AskLead, self._state)
@@ -157,22 +153,11 @@ class Counter:
         await self._write(register.newest, register.holders)
         return known
 
-    def _files(self, newest: Arming | None, holders: Holders) -> dict[str, bytes]:
-        """What this gateway's own receivers hold is lost with it."""
-        others = {lane: place for lane, place in holders.items() if place != self._place}
-        return {_HOLDERS_FILE: msgspec.msgpack.encode(others), _SERIES_FILE: msgspec.msgpack.encode(newest)}
-
     async def _write(self, newest: Arming | None, holders: Holders) -> None:
-        if self._place is None:
-            return
-        async with self._writing:
-            for name, encoded in self._files(newest, holders).items():
-                if encoded != self._written[name]:
-                    self._written[name] = encoded
-                    try:
-                        await self._host.offload(self._host.disk.replace, name, encoded)
-                    except OSError as error:
-                        log.warning("cannot write %s, so a restart may begin a new run: %s", name, error)
+        """What this gateway's own receivers hold is lost with it."""
+        if self._place is not None and newest:
+            others = {lane: place for lane, place in holders.items() if place != self._place}
+            await self._notes.write({_HOLDERS_FILE: others, _SERIES_FILE: newest})
 
     async def _ask(self, place: int) -> LeadState | None:
         try:

@@ -5,6 +5,7 @@ The joiner says where an acquisition begins. Its images are numbered from the fi
 
 import math
 from collections.abc import Iterator
+from dataclasses import dataclass
 from random import Random
 
 import msgspec
@@ -17,18 +18,19 @@ from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.buffer import Frame, Free
 from beamloop.adapters.sls.dead_modules import DeadModules
 from beamloop.adapters.sls.handover import Began, Ended, Handed, RingFrame, Trouble
-from beamloop.adapters.sls.header import TICKS_HZ, AcquisitionId
+from beamloop.adapters.sls.header import TICKS_HZ, TOP_RATE_HZ, AcquisitionId
 from beamloop.adapters.sls.joiner import Joined
 from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ports import Position, Stretch
 from beamloop.adapters.sls.ring import MASKED, NO_ROOM, Layout
+from beamloop.control.log.claims import Stamp
 from beamloop.model.records import Table
-from beamloop.science.jungfrau_settings import SETTING_BITS
+from beamloop.science.jungfrau_settings import SETTING_BITS, cell_of
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
 _SAME_START_S = 1.0
 _MOST_RECENT = 10_000  # No batch has more acquisitions.
-_TOP_RATE_HZ = 2200  # No JUNGFRAU is faster, so numbers that rise faster than this were set by somebody.
+_FIRST_CELL = 15  # A burst begins with it, unless storagecell_start was changed.
 
 
 class Acquisition(msgspec.Struct, frozen=True):
@@ -51,6 +53,20 @@ class Acquisition(msgspec.Struct, frozen=True):
         return f"{self.name}/{self.serial}"
 
 
+@dataclass
+class Seen:
+    """What this gateway can tell other machines of an acquisition."""
+
+    acquisition: Acquisition
+    was_set_back: bool
+    is_first_shot: bool  # The timestamp of `first` leaves no time for a frame before it.
+    first: Stamp
+    published_after: float  # These two are of `first`.
+    arrived_at: float
+    latest: Stamp
+    ended: bool = False
+
+
 class Acquisitions:
     """The acquisitions of one detector. `earlier` is the latest that this gateway knew before it started."""
 
@@ -63,8 +79,8 @@ class Acquisitions:
         lockstep: Lockstep | None = None,
     ) -> None:
         self.latest = earlier or Acquisition("", 0, -1, -math.inf)
-        self.recent = {self.latest.key: self.latest}  # By key.
-        self.dead_modules = DeadModules(layout.rows)
+        self.recent: dict[str, Seen] = {}  # By key.
+        self.dead_modules = DeadModules()
         self._random, self._layout, self._free = random, layout, free
         self.lockstep = lockstep or Lockstep(layout.n_ports)
         self._last: Position | None = None  # The highest that has been counted in the latest acquisition.
@@ -92,17 +108,20 @@ class Acquisitions:
         arrivals = [frame.arrivals[located.part.place] for located in joined.parts]
         arrived_at = min(arrival.arrived_at for arrival in arrivals)
         origin, unix_s = arrived_at - time_s, arrived_at + unix_lead_s
-        began_at = origin + unix_lead_s
+        began_at, sent = origin + unix_lead_s, (min(it.published_after for it in arrivals), arrived_at)
         if not joined.begins:
             if self._last and joined.position[1] > self._last[1] + self._layout.stride:
                 warnings.append(troubles.SKIPPED)
         elif self._accepted or not self._resumes(_earliest(joined), began_at, origin, time_s):
             if self._accepted and any(located.stretch.ended for located in self._accepted.parts):
                 yield from self.end()
-            yield from self._passed_over(joined, unix_s)
-            yield from self._begin(joined, began_at, origin, unix_s)
+            yield from self._passed_over(joined, unix_s, arrived_at)
+            yield from self._begin(joined, began_at, origin, unix_s, sent)
             if _earliest(joined).fell_without_id and not joined.refused:
                 yield Trouble(troubles.NUMBERS_RESTARTED)
+        if self.latest.key not in self.recent:
+            self._remember(joined, sent, was_set_back=False)
+        self.recent[self.latest.key].latest = _stamp_of(joined)
         if self.latest.ids_differed_from is None and _ids_differ(joined):
             self.latest = replace(self.latest, ids_differed_from=self.latest.first_number)
         if not self.latest.under_way:
@@ -140,24 +159,32 @@ class Acquisitions:
         """The end of the latest acquisition, once."""
         if self.latest.under_way and self._last:
             self.latest = replace(self.latest, under_way=False, last_number=self._last[1])
+            if seen := self.recent.get(self.latest.key):
+                seen.ended = True
             yield Ended(self.latest.key)
 
     def _begin(
-        self, joined: Joined, began_at: float, origin: float | None, unix_s: float
+        self, joined: Joined, began_at: float, origin: float | None, unix_s: float, sent: tuple[float, float]
     ) -> Iterator[Handed]:
         stretch = _earliest(joined)
         if self._layout.stride == 1:  # Otherwise the other machines have seen what this one has missed.
             yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
         name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
+        before = self._last[1] if self._last else self.latest.last_number or self.latest.first_number
         self.latest = Acquisition(
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
         self._last, self._last_time_s, self._lasted_s = None, 0.0, 0.0
         self.lockstep.begin()
-        self.recent[self.latest.key] = self.latest
+        self._remember(joined, sent, was_set_back=stretch.first_number <= max(before, self._layout.stride))
+        yield Began(self.latest.key)
+
+    def _remember(self, joined: Joined, sent: tuple[float, float], *, was_set_back: bool) -> None:
+        stamp, cell = _stamp_of(joined), cell_of(joined.parts[0].part.det_spec3)
+        is_first_shot = cell == _FIRST_CELL and min(stamp.times_s.values()) < 0.9 / TOP_RATE_HZ
+        self.recent[self.latest.key] = Seen(self.latest, was_set_back, is_first_shot, stamp, *sent, stamp)
         if len(self.recent) > _MOST_RECENT:
             del self.recent[next(iter(self.recent))]
-        yield Began(self.latest.key)
 
     def _missed_before(self, start: Position, unix_s: float) -> Iterator[Handed]:
         """If the numbers have run on, the next acquisition's start bounds what was missed of the latest."""
@@ -168,12 +195,12 @@ class Acquisitions:
                 yield Trouble(troubles.NUMBERS_MISSED.format(latest.last_number + 1, first_number - 1))
             return
         last_round, last_number = self._last or (round_, latest.first_number)
-        most_frames = _TOP_RATE_HZ * (unix_s - latest.began_at)
+        most_frames = TOP_RATE_HZ * (unix_s - latest.began_at)  # Any higher number was set by somebody.
         if last_round != round_ or not last_number < first_number <= latest.first_number + most_frames:
             return
         # The counter believes a long step only if two images show it. Their time is unknown, but after the last one's.
         for number in range(max(first_number - 2, last_number + 1), first_number):
-            yield self._lost((round_, number), self._last_time_s + 1 / _TOP_RATE_HZ, troubles.END_MISSED)
+            yield self._lost((round_, number), self._last_time_s + 1 / TOP_RATE_HZ, troubles.END_MISSED)
         yield from self.end()
 
     def _not_accepted(self, joined: Joined) -> Iterator[Handed]:
@@ -185,7 +212,7 @@ class Acquisitions:
             self._unclaimed[start] = joined
             yield Trouble(troubles.NUMBERS_FELL if joined.refused else troubles.UNMATCHED)
 
-    def _passed_over(self, following: Joined, unix_s: float) -> Iterator[Handed]:
+    def _passed_over(self, following: Joined, unix_s: float, now: float) -> Iterator[Handed]:
         """The acquisitions that too few ports sent. Until a later one began, the others could have been late."""
         next_start = following.position[0], _earliest(following).first_number
         # Only a port that is in the frames on both sides is known to have sent other shots between them.
@@ -193,7 +220,7 @@ class Acquisitions:
         for start, joined in sorted(self._unclaimed.items()):
             is_earlier = joined.position < next_start and places & _places(joined)
             if is_earlier and (not self._last or self._last < start):
-                yield from self._begin(joined, -math.inf, None, unix_s)
+                yield from self._begin(joined, -math.inf, None, unix_s, (-math.inf, now))
                 yield self._lost(joined.position, joined.ticks / TICKS_HZ, troubles.TOO_LITTLE)
                 yield from self.end()
 
@@ -301,6 +328,10 @@ class Acquisitions:
         same_id = latest.acquisition_id in (None, stretch.acquisition_id) or bool(latest.ids_differed_from)
         same_time = apart_s < min(max(_SAME_START_S, latest.lasted_s / 2) + TICK_DRIFT * time_s, time_s)
         return latest.first_number == stretch.first_number and same_id and same_time
+
+
+def _stamp_of(joined: Joined) -> Stamp:
+    return Stamp(joined.position[1], {it.part.place: it.part.timestamp / TICKS_HZ for it in joined.parts})
 
 
 def _places(joined: Joined) -> set[int]:

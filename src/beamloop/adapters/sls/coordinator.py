@@ -2,16 +2,14 @@
 
 import asyncio
 import itertools
-import logging
 import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
-import msgspec
 import numpy as np
 
+from beamloop.adapters.gateway.notes import Notes
 from beamloop.adapters.gateway.serving import alongside
 from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.acquisitions import Acquisition, Acquisitions
@@ -20,10 +18,8 @@ from beamloop.adapters.sls.buffer import FrameBuffer
 from beamloop.adapters.sls.handover import FrameBatch, Handed, RingFrame, TakeFrames
 from beamloop.adapters.sls.joining import Joining
 from beamloop.adapters.sls.ring import Ring
-from beamloop.adapters.sls.turns import Turns
+from beamloop.adapters.sls.shared_runs import SharedRuns
 from beamloop.net.host import Host
-
-log = logging.getLogger(__name__)
 
 _ACQUISITION_FILE = "acquisition-1.msgpack"  # The number is the format's version.
 _TICK_S, _BATCH_FRAMES = 0.008, 32  # Each batch has a cost, whatever it holds.
@@ -41,20 +37,19 @@ class _Request(NamedTuple):
 class Coordinator:
     """Each of `readers` gives the reports that one port has made since it was last asked.
 
-    `turns` is for a gateway that shares the frames with other machines.
+    `shared` is for a gateway that shares the frames with other machines.
     """
 
     def __init__(
-        self, host: Host, ring: Ring, readers: Sequence[Callable[[], bytes]], turns: Turns | None = None
+        self, host: Host, ring: Ring, readers: Sequence[Callable[[], bytes]], shared: SharedRuns | None = None
     ) -> None:
-        earlier = None
-        with suppress(OSError, msgspec.DecodeError):
-            earlier = msgspec.msgpack.decode(host.disk.read(_ACQUISITION_FILE), type=Acquisition)
-        self._host, self._ring, self._readers, self._turns = host, ring, readers, turns
+        self._notes = Notes(host)
+        earlier = self._notes.read(_ACQUISITION_FILE, Acquisition)
+        self._host, self._ring, self._readers, self._shared = host, ring, readers, shared
         self.acquisitions = Acquisitions(
-            host.random, earlier, ring.layout, self._free, turns.lockstep if turns else None
+            host.random, earlier, ring.layout, self._free, shared.lockstep if shared else None
         )
-        self._noted, self._noting = self.acquisitions.latest, asyncio.Lock()
+        self._noted = self.acquisitions.latest
         buffer = FrameBuffer(len(readers), self._free, self._noted.ids_differed_from)
         self._joining = Joining(ring, buffer, self.acquisitions)
         self._admission = Admission(ring)
@@ -66,6 +61,11 @@ class Coordinator:
         self._tickets = itertools.count()
         self._dealt_at = -math.inf
         self._hung_up = False
+
+    @property
+    def dead_ports(self) -> set[int] | None:
+        """On any machine. None until enough frames have been seen."""
+        return self._shared.dead_ports if self._shared else self.acquisitions.dead_modules.ports
 
     def hang_up(self) -> None:
         """Take in no more reports, and deal out what has arrived without waiting for the rest."""
@@ -89,7 +89,8 @@ class Coordinator:
             self._give(lane)
 
     async def run(self) -> None:
-        async with alongside(self._keep_noting(), *[self._turns.lockstep.run()] if self._turns else []):
+        sharing = [self._shared.run(self.acquisitions, self._is_pressed)] if self._shared else []
+        async with alongside(self._keep_noting(), *sharing):
             await self._keep_dealing()
 
     async def _keep_dealing(self) -> NoReturn:
@@ -105,7 +106,7 @@ class Coordinator:
             self._ring.in_step[0] = self.acquisitions.lockstep.in_step
             is_drained = (
                 self._joining.is_empty
-                and not self._joined
+                and not self._n_waiting()
                 and (self._hung_up or 2 * n_clear >= len(self._readers))
             )
             for lane in self._waiting_lanes():
@@ -122,16 +123,22 @@ class Coordinator:
     async def _join(self, now: float) -> None:
         """It does not wait for a lane to ask, since frames that pile up would all have to go through the rules."""
         unix_lead_s, has_more = self._host.unix_time() - self._host.now(), True
-        while has_more and len(self._joined) < _MOST_JOINED:
+        while has_more and self._n_waiting() < _MOST_JOINED:
             messages, has_more = self._joining.take(now, _JOINED_AT_ONCE, unix_lead_s, wait=not self._hung_up)
             await self._note_acquisition()
             if any(isinstance(it, RingFrame) and it.why_lost == troubles.NO_ROOM for it in messages):
                 self._admission.note_skipped(now)
-            if self._turns:
-                messages = await self._turns.shared(messages, self.acquisitions.recent, self._free)
-            self._joined += messages
+            if self._shared:
+                self._shared.add(messages)
+            else:
+                self._joined += messages
+        if self._shared:
+            self._joined += self._shared.take()
         if has_more:  # The buffer bounds what waits while no lane asks.
             self._joining.apply_rules()
+
+    def _n_waiting(self) -> int:
+        return len(self._joined) + (len(self._shared.waiting) if self._shared else 0)
 
     def _deal(self, now: float) -> None:
         """Each lane that waits gets a batch while there are frames, the least busy first."""
@@ -167,25 +174,18 @@ class Coordinator:
         if slot >= 0:
             self._ring.lent[place, slot] = False
 
+    def _is_pressed(self) -> bool:
+        return 2 * np.count_nonzero(self._ring.lent) > self._ring.lent.size
+
     async def _note_acquisition(self) -> None:
-        """It is on disk before any lane hears of it."""
+        """It is on disk before any lane hears of it, unless the disk is slow."""
         if (latest := self.acquisitions.latest) is not self._noted:
             self._noted = latest
-            await self._write_note()
+            await self._notes.write({_ACQUISITION_FILE: self.acquisitions.note()})
 
     async def _keep_noting(self) -> NoReturn:
         """Record how long the acquisition has lasted. No frame waits for that."""
-        noted = self.acquisitions.note()
         while True:
             await asyncio.sleep(_NOTE_EVERY_S)
-            if (note := self.acquisitions.note()) != noted:
-                noted = note
-                await self._write_note()
-
-    async def _write_note(self) -> None:
-        async with self._noting:
-            note = msgspec.msgpack.encode(self.acquisitions.note())
-            try:
-                await self._host.offload(self._host.disk.replace, _ACQUISITION_FILE, note)
-            except OSError as error:
-                log.warning("cannot write %s, so a restart may begin a new run: %s", _ACQUISITION_FILE, error)
+            if self.acquisitions.recent:
+                await self._notes.write({_ACQUISITION_FILE: self.acquisitions.note()})

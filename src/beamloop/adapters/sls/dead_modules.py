@@ -3,12 +3,13 @@
 A frame that lacks pixels enters no verdict, since a weak hit could pass for a blank. So the gateway steers the setting
 `dead_rows`, which masks the ports that have stayed away. Like any command, that opens a new epoch, so the hits that go
 with a module are not laid to somebody's move. A mask erases nothing, and it is lifted when the ports are back.
+Where several machines take the frames in turn, all of them want the ports masked that any of them lacks.
 """
 
 import asyncio
 import logging
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from typing import NoReturn
 
@@ -29,19 +30,15 @@ _LOOK_EVERY_S, _RETRY_S, _AFTER_A_COMMAND_S = 0.25, 1.0, 5.0
 class DeadModules:
     """Judges by the frames that are saved which ports are dead. No I/O."""
 
-    def __init__(self, rows_a_port: int) -> None:
-        self._rows = rows_a_port
+    def __init__(self) -> None:
         self._dead = set[int]()
         self._changing: dict[int, float] = {}  # The places that disagree with `_dead`, and since when.
         self._clock, self._frame_at = 0.0, math.inf
 
     @property
-    def rows(self) -> str | None:
-        """What `dead_rows` should be. None until enough frames have been seen."""
-        if self._clock < _DEAD_AFTER_S:
-            return None
-        ranges = (f"{place * self._rows}-{(place + 1) * self._rows - 1}" for place in sorted(self._dead))
-        return ",".join(ranges) or "none"
+    def ports(self) -> set[int] | None:
+        """None until enough frames have been seen."""
+        return None if self._clock < _DEAD_AFTER_S else self._dead
 
     def note(self, lacking: Collection[int], now: float) -> None:
         """Take in a frame that lacks these places."""
@@ -57,21 +54,21 @@ class DeadModules:
                 self._changing[place] = self._clock
 
 
-async def keep_steering(host: Host, cluster: Cluster, modules: DeadModules) -> NoReturn:
+async def keep_steering(
+    host: Host, cluster: Cluster, dead_ports: Callable[[], set[int] | None], rows_a_port: int
+) -> NoReturn:
     """Have `dead_rows` follow the modules. It asks again until the agent's setting agrees."""
     agreed, epoch = None, 0
     with closing(Steering(host, cluster)) as steering:
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
-            if (wanted := modules.rows) in (None, agreed):
+            if (ports := dead_ports()) is None or (wanted := _rows_of(ports, rows_a_port)) == agreed:
                 continue
             if (present := await _dead_rows_in_force(host, cluster)) in (None, wanted):
                 agreed = present
                 continue
             name = f"gateway-{host.random.getrandbits(62):x}"
-            reply = await steering.submit(
-                Command(name, epoch, {"dead_rows": wanted or "none"}, by="the gateway")
-            )
+            reply = await steering.submit(Command(name, epoch, {"dead_rows": wanted}, by="the gateway"))
             log.info("steering dead_rows=%s was %s. %s", wanted, reply.status, reply.reason or "")
             agreed = None
             if reply.epoch in (None, epoch):
@@ -79,6 +76,10 @@ async def keep_steering(host: Host, cluster: Cluster, modules: DeadModules) -> N
             epoch = (
                 reply.epoch or epoch
             )  # The first command of each change is rejected, and so learns the epoch.
+
+
+def _rows_of(ports: set[int], rows_a_port: int) -> str:
+    return ",".join(f"{it * rows_a_port}-{(it + 1) * rows_a_port - 1}" for it in sorted(ports)) or "none"
 
 
 async def _dead_rows_in_force(host: Host, cluster: Cluster) -> str | None:

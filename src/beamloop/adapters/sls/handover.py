@@ -10,6 +10,7 @@ import msgspec
 from beamloop.adapters.gateway.messages import End, Image, Parsed, Start
 from beamloop.adapters.sls.ring import Ring
 from beamloop.errors import InputError
+from beamloop.model.records import NO_TAG
 from beamloop.model.value_names import PULSE_ID
 from beamloop.net.wire import Message
 from beamloop.science.jungfrau_settings import cell_of
@@ -41,6 +42,7 @@ class RingFrame(msgspec.Struct, tag=True, array_like=True, gc=False):
     warnings: tuple[str, ...] = ()
     settings: frozenset[int] = frozenset()
     pulse_id: int = 0
+    tag: int = NO_TAG
 
 
 Handed = Began | Ended | Trouble | RingFrame
@@ -89,6 +91,7 @@ class RingSource:
             warnings=message.warnings,
             jungfrau_settings=message.settings,
             slot=cell_of(min(message.settings, default=0)),
+            tag=message.tag,
             values={PULSE_ID: message.pulse_id} if message.pulse_id else {},
         )
         if not message.slots:

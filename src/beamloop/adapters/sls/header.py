@@ -9,6 +9,7 @@ from beamloop.errors import InputError
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
 TICKS_HZ = 1e7
+TOP_RATE_HZ = 2200  # No JUNGFRAU is faster, but for the frames of one burst.
 
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
 

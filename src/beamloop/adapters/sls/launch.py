@@ -23,7 +23,7 @@ from beamloop.adapters.sls.dead_modules import keep_steering
 from beamloop.adapters.sls.handover import TakeFrames
 from beamloop.adapters.sls.reports import REPORT
 from beamloop.adapters.sls.ring import Layout, Ring
-from beamloop.adapters.sls.turns import Turns
+from beamloop.adapters.sls.shared_runs import SharedRuns
 from beamloop.config.cluster import Cluster
 from beamloop.deploy.logs import starts_of
 from beamloop.deploy.process import postpone_forced_exit, run_process
@@ -75,7 +75,7 @@ def run_gateway(
     Each of the counter's addresses is a machine that takes frames in turn, and `place` says which is this one.
     """
     rows, columns = _checked(cluster, len(addresses)).pedestal.shape[-2:]
-    stride = len(counters := cluster.instrument.counters)
+    stride = len(cluster.instrument.counters)
     frame_bytes, rate_hz = 2 * rows * columns, cluster.detector.rate_hz / stride
     memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
     buffer_bytes = (
@@ -90,7 +90,7 @@ def run_gateway(
     shares = Shares(int((1 - _RING_SHARE) * buffer_bytes / len(lanes)), -(-cores // len(lanes)))
     host, pipes = host_in(cluster, f"gateway{lanes.start}"), [_pipe() for _ in addresses]
 
-    turns = Turns(host, counters, place, len(addresses)) if stride > 1 else None
+    shared = SharedRuns(host, cluster, place, len(addresses)) if stride > 1 else None
 
     async def run_lanes(coordinator: Coordinator, task: lane_process.LaneTask) -> int:
         status = await run_child(lane_process.__name__, task, [ring.descriptor])
@@ -117,20 +117,20 @@ def run_gateway(
                     None,
                     place=place,
                     lanes=lanes,
-                    add_routes=turns.add_routes if turns else lambda router: None,
+                    add_routes=shared.add_routes if shared else lambda router: None,
                     hang_up=coordinator.hang_up,
                     on_stop=postpone_forced_exit,
                 )
 
     async def program() -> None:
-        coordinator = Coordinator(host, ring, [reader for reader, _ in pipes], turns)
+        coordinator = Coordinator(host, ring, [reader for reader, _ in pipes], shared)
         ports = [
             _keep_running(
                 port.PortTask(host.name, number, address, ring.layout, ring.descriptor, pipes[number][1])
             )
             for number, address in enumerate(addresses)
         ]
-        steering = keep_steering(host, cluster, coordinator.acquisitions.dead_modules)
+        steering = keep_steering(host, cluster, lambda: coordinator.dead_ports, layout.rows)
         async with serving.alongside(coordinator.run(), steering, *ports):
             # A gateway that answers must not miss a frame, so its ports dial first.
             while not ring.clear_at.all():

@@ -38,6 +38,10 @@ SKIPPED = (
     "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
     "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
 )
+START_UNKNOWN = (
+    "detector: a machine that may have had this acquisition's first frame was silent. So the run may list a frame or "
+    "two before its start as missing, and a pattern by frame number gives no tags. Start that machine's gateway."
+)
 
 # These are the reasons for which a whole frame is lost. DROPPED makes a warning of one.
 DROPPED = "detector: some frames are dropped. "

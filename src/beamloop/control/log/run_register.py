@@ -22,6 +22,7 @@ from itertools import pairwise
 import msgspec
 
 from beamloop.config.cluster import Node
+from beamloop.control.log.claims import ClaimBoard
 from beamloop.control.series_ids import Named, chosen_run
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
@@ -110,6 +111,7 @@ class RunReplica:
         self._valid: dict[str, int] = {}  # Of its entries.
         self._turn = asyncio.Lock()
         router.call(AskRun, self._answer)
+        ClaimBoard(host).add_routes(router)
 
     async def _answer(self, request: AskRun, _: memoryview) -> KnownRun:
         # A write goes on when its caller hangs up, and must keep its turn until it ends.
