@@ -14,6 +14,7 @@ from beamloop.adapters.sls.header import TICKS_HZ, Part, UserFields
 from beamloop.adapters.sls.reports import Arrival
 from beamloop.adapters.sls.ring import NO_ROOM, Layout
 from beamloop.errors import InputError
+from beamloop.model.records import JOIN_IN_DOUBT, NO_TAG
 
 PERIOD_S = 0.02
 
@@ -26,6 +27,7 @@ class Bench:
         self.acquisitions = Acquisitions(Random(bool(note)), note, Layout(n_ports, 4, 1, 1), self.free)
         self.clock_lead_s = 0  # Of each port over the one before it.
         self.unix_lead_s = self.file_index = 0
+        self.clear_at = math.inf  # While the streams are held up: since when.
         self.fields, self.alarms = {}, set()  # `fields` has what differs in the headers, by port.
         self.wait(1)
 
@@ -39,7 +41,9 @@ class Bench:
         part = replace(part, **self.fields.get(port, {}))
         slot, self.room[port] = (0, self.room[port] - 1) if self.room[port] else (NO_ROOM, 0)
         try:
-            self.buffer.add(port, part, Arrival(slot, self.now, self.now, flash, pulse_id))
+            self.buffer.add(
+                port, part, Arrival(slot, self.now, min(self.now, self.clear_at), flash, pulse_id)
+            )
         except InputError as error:
             self.alarms.add(str(error))
 
@@ -159,8 +163,8 @@ def test_ports_of_two_acquisitions_with_the_same_numbers_are_not_joined(has_id):
     it.end(0)
     it.file_index += has_id
     it.shots(range(5))
-    assert not it.whole()[0]
-    assert ("port 1" if has_id else troubles.NUMBERS_FELL) in " ".join(it.images[0].warnings)
+    assert it.whole() == [0, 0 if has_id else 5]
+    assert all("port 1" in " ".join(image.warnings) for image in it.images[:5])
 
 
 def test_a_stall_after_lost_frames_begins_no_new_acquisition():
@@ -278,7 +282,7 @@ def test_the_last_few_frames_of_an_acquisition_whose_start_an_outage_hid_get_the
 
 @pytest.mark.parametrize("count", [1, 50])
 @pytest.mark.parametrize("shown_by", ["the end before", "an earlier fall"])
-def test_a_fall_without_an_id_is_refused_though_an_outage_hid_it(shown_by, count):
+def test_a_fall_without_an_id_gets_its_own_run_though_an_outage_hid_it(shown_by, count):
     it = Bench()
     it.shots(range(100))
     if shown_by == "the end before":
@@ -287,9 +291,9 @@ def test_a_fall_without_an_id_is_refused_though_an_outage_hid_it(shown_by, count
         it.shots(range(50))
     it.wait(6)
     it.shots(range(250, 250 + count))
-    assert it.captured() == [100, 250 + count]
-    assert it.saved() == 100
-    assert troubles.DROPPED + troubles.NUMBERS_FELL in it.images[-1].warnings
+    before = [100, 50] if shown_by == "an earlier fall" else [100]
+    assert it.captured() == [*before, 250 + count]
+    assert it.whole() == [*before, count]
 
 
 @pytest.mark.parametrize("count", [1, 50])
@@ -314,7 +318,7 @@ def test_every_acquisition_is_saved_though_the_detector_is_switched_off_and_on_t
 
 @pytest.mark.parametrize("cure", ["numbers that run on", "a higher number", "a new id"])
 @pytest.mark.parametrize("n_ports", [1, 2, 4])
-def test_after_a_fall_without_an_id_the_next_sound_acquisition_is_saved(n_ports, cure):
+def test_a_fall_to_the_same_number_without_an_id_is_saved_and_so_is_what_follows(n_ports, cure):
     it = Bench(n_ports)
     for first in 5000, 1, 1:
         it.shots(range(30), first)
@@ -322,8 +326,7 @@ def test_after_a_fall_without_an_id_the_next_sound_acquisition_is_saved(n_ports,
     it.file_index += cure == "a new id"
     it.shots(range(30), {"numbers that run on": 31, "a higher number": 9000, "a new id": 1}[cure])
     assert it.captured() == [30] * 4
-    assert it.whole() == [30, 30, 0, 30]
-    assert it.saved() == 90
+    assert it.whole() == [30] * 4
 
 
 HIDDEN_FALL = pytest.mark.xfail(
@@ -365,7 +368,8 @@ def test_an_id_that_was_used_before_is_not_new():
     for it.file_index in 0, 1, 0, 2:
         it.shots(range(10))
         it.end()
-    assert it.whole() == [10, 10, 0, 10]
+    assert it.whole() == [10] * 4
+    assert it.alarms == {troubles.NUMBERS_RESTARTED}
 
 
 @pytest.mark.parametrize("skipped", [0, 1])
@@ -580,3 +584,45 @@ def test_a_port_that_is_always_a_little_late_is_joined_though_it_has_lost_count(
         it.wait(PERIOD_S)
     assert it.captured() == [50]
     assert not any(image.warnings for image in it.images)
+
+
+def test_a_port_that_lost_one_of_many_like_acquisitions_is_joined_with_the_next():
+    it = Bench()
+    for ports in (0, 1), (0, 1), (0,), (0, 1), (1, 0):
+        it.shots(range(30), ports=ports)
+        it.end(*ports)
+        it.wait(1)
+    assert it.captured() == [30] * 5
+    assert it.whole() == [30, 30, 0, 30, 30]
+
+
+@pytest.mark.parametrize(
+    ("loses", "pulse_id", "tag"), [(False, 0, NO_TAG), (True, 0, JOIN_IN_DOUBT), (True, 7, NO_TAG)]
+)
+def test_a_backlog_of_like_acquisitions_is_saved_and_is_in_doubt_only_after_a_loss(loses, pulse_id, tag):
+    it = Bench()
+    it.shots(range(30))
+    it.end(*it.ports[loses:])
+    it.clear_at = it.now
+    it.wait(5)
+    for index in range(30):
+        for port in it.ports:
+            it.send(port, index, pulse_id=pulse_id)
+    assert it.captured() == [30, 30]
+    assert it.saved() == 60
+    assert {(image.tag, image.warnings) for image in it.images[30:]} == {
+        (tag, (troubles.IN_DOUBT,) * (tag != NO_TAG))
+    }
+
+
+@pytest.mark.parametrize("has_id", [False, True])
+@pytest.mark.parametrize("n_ports", [2, 4])
+def test_an_acquisition_is_saved_though_only_the_ports_send_it_that_lacked_the_one_before(n_ports, has_id):
+    it = Bench(n_ports)
+    for turn, ports in enumerate([it.ports, it.ports[: n_ports // 2], it.ports[n_ports // 2 :]]):
+        it.file_index = turn * has_id
+        it.shots(range(30), 1 if has_id else 1 + 30 * turn, ports)
+        it.end(*ports)
+        it.wait(1)
+    assert it.captured() == [30] * 3
+    assert it.saved() == 90

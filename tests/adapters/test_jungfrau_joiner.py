@@ -90,7 +90,7 @@ class Caller:
 
     def join_next(self):
         joined = self.joiner.join(list(self.waiting.pop(min(self.waiting)).values()))
-        if joined.accepted and not joined.refused:
+        if joined.accepted and not joined.in_doubt:
             self.saved.append([self.shots[id(located.part)] for located in joined.parts])
 
     def join_all(self):

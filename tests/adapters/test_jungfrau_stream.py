@@ -198,19 +198,19 @@ async def test_each_acquisition_is_a_run_whatever_becomes_of_its_end(hutch, firs
 
 
 @in_hutch
-async def test_a_fall_without_a_new_id_is_refused_by_name_and_the_gateway_recovers(hutch):
+async def test_a_fall_without_a_new_id_is_saved_with_an_alarm(hutch):
     hutch.writes_files = False
     await hutch.acquire(20)
     await asyncio.sleep(0.1)
     await hutch.acquire(20, how=lambda *_: {"addJsonHeader": {"sample": "thaumatin"}})
-    assert await hutch.counts_when_final() == [[20, 20], [0, 20]]
-    for text in hutch.warnings, await hutch.alarms():
-        assert "set back without a new acquisition id" in text
-        assert "rx_jsonpara acquisition" in text
+    assert await hutch.counts_when_final() == [[20, 20]] * 2
+    assert "fallen without a new acquisition id" in await hutch.alarms()
+    assert "rx_jsonpara acquisition" in await hutch.alarms()
+    assert "detector" not in hutch.warnings
     await hutch.acquire(20, first=21)
     await hutch.acquire(20, how=lambda _, port: {"addJsonHeader": {"acquisition": "a", "module": str(port)}})
-    assert await hutch.counts_when_final() == [[20, 20], [0, 20], [20, 20], [20, 20]]
-    assert sorted(hutch.stored) == [*range(20), *range(40, 80)]
+    assert await hutch.counts_when_final() == [[20, 20]] * 4
+    assert sorted(hutch.stored) == list(range(80))
     assert not hutch.masked
 
 

@@ -24,7 +24,7 @@ from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ports import Position, Stretch
 from beamloop.adapters.sls.ring import MASKED, NO_ROOM, Layout
 from beamloop.control.log.claims import Stamp
-from beamloop.model.records import Table
+from beamloop.model.records import JOIN_IN_DOUBT, Table
 from beamloop.science.jungfrau_settings import SETTING_BITS, cell_of
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
@@ -117,7 +117,7 @@ class Acquisitions:
                 yield from self.end()
             yield from self._passed_over(joined, unix_s, arrived_at)
             yield from self._begin(joined, began_at, origin, unix_s, sent)
-            if _earliest(joined).fell_without_id and not joined.refused:
+            if _earliest(joined).fell_without_id:
                 yield Trouble(troubles.NUMBERS_RESTARTED)
         if self.latest.key not in self.recent:
             self._remember(joined, sent, was_set_back=False)
@@ -210,7 +210,7 @@ class Acquisitions:
         elif joined.parts:
             start = joined.position[0], _earliest(joined).first_number
             self._unclaimed[start] = joined
-            yield Trouble(troubles.NUMBERS_FELL if joined.refused else troubles.UNMATCHED)
+            yield Trouble(troubles.UNMATCHED)
 
     def _passed_over(self, following: Joined, unix_s: float, now: float) -> Iterator[Handed]:
         """The acquisitions that too few ports sent. Until a later one began, the others could have been late."""
@@ -266,7 +266,10 @@ class Acquisitions:
         """
         self._lasted_s = handed.time_s
         handed.pulse_id, of_other_shots = self._shot_of(pulse_ids)
-        if min(slots) >= 0 and not (lost or of_other_shots or joined.refused):
+        # Pulse ids settle the doubt, since a port with another is masked.
+        if joined.in_doubt and not all(pulse_ids[located.part.place] for located in joined.parts):
+            handed.tag, handed.warnings = JOIN_IN_DOUBT, (*handed.warnings, troubles.IN_DOUBT)
+        if min(slots) >= 0 and not (lost or of_other_shots):
             handed.slots = tuple(slots)
             self.dead_modules.note((), now)
             return
@@ -279,8 +282,8 @@ class Acquisitions:
             if slot == MASKED
         }
         n_lost = sum(count for place, count in lost.items() if place not in lacking)
-        if joined.refused or NO_ROOM in slots:
-            handed.why_lost = troubles.NUMBERS_FELL if joined.refused else troubles.NO_ROOM
+        if NO_ROOM in slots:
+            handed.why_lost = troubles.NO_ROOM
             handed.warnings += (troubles.DROPPED + handed.why_lost,)
         else:
             handed.warnings += tuple(why.format(place) for place, why in lacking.items())

@@ -93,7 +93,7 @@ class FrameBuffer:
 
     def ports_at(self, joined: Joined) -> list[int]:
         """The ports of this frame, if none has sent anything since, and all others have been given up. Else none."""
-        if self._waiting or joined.position != self._joiner.front or joined.refused:
+        if self._waiting or joined.position != self._joiner.front:
             return []
         own, ports = {located.stretch for located in joined.parts}, []
         for port, stretch in enumerate(self._joiner.ports.stretches):
@@ -108,7 +108,9 @@ class FrameBuffer:
 
     def add(self, port: int, part: Part, arrival: Arrival) -> None:
         """Raises `InputError` if another port has claimed its place, or its acquisition was passed over."""
-        if (located := self._joiner.locate(port, part)) is None:
+        if (
+            located := self._joiner.locate(port, part, (arrival.published_after, arrival.arrived_at))
+        ) is None:
             self._free(part.place, arrival.slot)
             return
         position, place, wait = located.position, part.place, self._waits[port]

@@ -175,7 +175,7 @@ class Coordinator:
             self._ring.lent[place, slot] = False
 
     def _is_pressed(self) -> bool:
-        return 2 * np.count_nonzero(self._ring.lent) > self._ring.lent.size
+        return bool(2 * np.count_nonzero(self._ring.lent) > self._ring.lent.size)
 
     async def _note_acquisition(self) -> None:
         """It is on disk before any lane hears of it, unless the disk is slow."""

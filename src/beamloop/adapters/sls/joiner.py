@@ -1,27 +1,30 @@
-"""Decides which parts of a JUNGFRAU's streams make a frame. It sees only headers: no pixels, and no clock.
+"""Decides which parts of a JUNGFRAU's streams make a frame. It sees headers and when they were sent, but no pixels.
 
-**Invariant: no frame holds two shots, and no shot is saved twice**, however the ports are delayed and whenever the
-caller stops waiting for them. Three rules give that:
+**Invariant: no frame holds two shots unless it is marked as in doubt, and no shot is saved twice**, however the ports
+are delayed and whenever the caller stops waiting for them. Three rules give that:
 
 1. Parts are joined only if they have the same position (see `ports`), and their ids and timestamps do not disagree.
-2. An acquisition that has no new id, and begins with the same number as the one before, is refused. Its frames are
-   counted, but none is saved. Any other fall, as after a power cycle, shows in every header and is saved.
+2. An acquisition that has no new id, and begins with the same number as the one before, has the same headers. Its
+   frames are in doubt unless the ports' times or unbroken order show that they have the same one of the two.
 3. Frames are accepted in each port's own order. Each needs more than half of the ports, or else exactly half, with one
-   that has taken part in the latest acquisition. So some port has sent it after the frame before it, and two halves
-   that number the same shots differently cannot both be saved.
+   that has taken part in the latest acquisition, or with the next numbers or id and a start after the other half fell
+   silent. So two halves that number the same shots differently cannot both be saved.
 
 It assumes that modules which begin together were given one number, and that no two acquisitions have one id on
 different receivers. Lost messages then do no harm if the numbers always run on, or if every acquisition has an id.
 Where numbers fall without one, a stream that loses an acquisition's first or last frames can hide the fall.
 """
 
+import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from beamloop.adapters.files.sls_numbering import Numbering
 from beamloop.adapters.sls.header import Part
-from beamloop.adapters.sls.ports import Ports, Position, Stretch
+from beamloop.adapters.sls.ports import ANY_TIME, Ports, Position, Stretch, Window
+
+_SILENT_S = 0.25  # One half of the ports may publish a shot later than the other, but not by so much.
 
 
 class Located(NamedTuple):
@@ -42,10 +45,7 @@ class Joined(NamedTuple):
     begins: bool  # It is not of the acquisition of the frame that was accepted before it.
     ticks: int  # Its timestamp.
     mismatched: Collection[int] = ()  # The places that it lacks because their numbers or ids differ.
-
-    @property
-    def refused(self) -> bool:
-        return any(located.stretch.refused for located in self.parts)
+    in_doubt: bool = False  # Its parts may be of different acquisitions.
 
 
 @dataclass
@@ -75,9 +75,9 @@ class Joiner:
     def end(self, port: int) -> None:
         self.ports.stretches[port].ended = True
 
-    def locate(self, port: int, part: Part) -> Located | None:
+    def locate(self, port: int, part: Part, sent: Window = ANY_TIME) -> Located | None:
         """None if the part says nothing about any shot. It is too late if its position is not beyond `front`."""
-        if (stretch := self.ports.advance(port, part)) is None:
+        if (stretch := self.ports.advance(port, part, sent)) is None:
             return None
         model = self._latest.model
         if stretch.round != model.round and stretch.was_set_like(model):
@@ -111,7 +111,8 @@ class Joiner:
             ]
             if self.is_enough(agreed):
                 self._accept(acquisition, position, parts, agreed)
-                return Joined(position, agreed, True, begins, ticks, self._mismatched(agreed))
+                in_doubt = not all(located.stretch.is_surely_with(agreed[0].stretch) for located in agreed)
+                return Joined(position, agreed, True, begins, ticks, self._mismatched(agreed), in_doubt)
         if not begins:
             parts = [located for located in parts if self.is_current(located.stretch)]
         stamps = {located.part.place: located.part.timestamp for located in parts}
@@ -123,7 +124,15 @@ class Joiner:
         if 2 * len(parts) != self._n_ports:
             return 2 * len(parts) > self._n_ports
         members = self._latest.members
-        return not members or any(located.part.place in members for located in parts)
+        if not members or any(located.part.place in members for located in parts):
+            return True
+        heard_at = max((it.heard_at for it in self.ports.stretches if it.place in members), default=math.inf)
+        return all(it.stretch.origin[0] > heard_at + _SILENT_S and self._is_next(it.stretch) for it in parts)
+
+    def _is_next(self, stretch: Stretch) -> bool:
+        """Whether its header, too, says that it follows the latest acquisition. The client may skip one number."""
+        runs_on = stretch.round == self.front[0] and 0 < stretch.first_number - self.front[1] <= 2
+        return runs_on or (stretch.has_new_id and stretch.acquisition_id > self._latest.model.acquisition_id)
 
     def _begin(self, parts: Sequence[Located]) -> _Acquisition:
         """Where the ports disagree, most of them are right. In a tie, those of the acquisition before are."""

@@ -56,6 +56,9 @@ class SharedRuns:
             self._notes.read(_RUN_FILE, dict[str, SharedRun]) or {}
         )  # The latest from before a restart.
         self._settled: dict[str, Claim] = {}  # By this gateway's own key, oldest first.
+        self._life = host.random.getrandbits(
+            32
+        )  # The boards judge anew what a restarted gateway takes for the same.
         self._highest_ballot, self._has_news = 0, asyncio.Event()
 
     def add_routes(self, router: Router) -> None:
@@ -138,8 +141,10 @@ class SharedRuns:
         """None if it is better to wait."""
         if waited_s < _AWAIT_DEAD_S and self._matching.needs_next_frame(own, claims):
             return None
-        if run := self._noted.get(own.key) or self._matching.run_of(own, claims):
+        if run := self._matching.run_of(own, claims):
             return run
+        if (run := self._noted.get(seen.acquisition.key)) and all(it.run != run for it in claims):
+            return run  # The boards have restarted too.
         run = self._matching.new_run(own, claims, is_first_shot=seen.is_first_shot)
         latest = max((it.run for it in claims if it.run), key=lambda it: it.serial, default=None)
         n_present = len({it.place for it in claims if it.run in (None, latest)})
@@ -165,7 +170,7 @@ class SharedRuns:
     def _claim(self, key: str, seen: Seen) -> Claim:
         return Claim(
             self._place,
-            key,
+            key.replace("/", f"-{self._life:x}/"),
             seen.acquisition.acquisition_id,
             seen.acquisition.first_number,
             seen.was_set_back,

@@ -1,4 +1,4 @@
-"""What users are told when a JUNGFRAU's frames are masked, refused or lost.
+"""What users are told when a JUNGFRAU's frames are masked, in doubt or lost.
 
 A text that begins with `detector: ` is both a warning in the results and an alarm. The others are alarms.
 """
@@ -38,6 +38,10 @@ SKIPPED = (
     "detector: some frames never reach the gateway. Either it is too slow for the stream, or slsReceiver leaves "
     "them out: set rx_zmqfreq 1 and rx_discardpolicy nodiscard."
 )
+IN_DOUBT = (
+    "detector: some frames may hold parts of two acquisitions, which began with the same frame number. They are saved, "
+    f"but count as no hit, and enter no verdict or merge. {_DO_NOT_SET_BACK}"
+)
 START_UNKNOWN = (
     "detector: a machine that may have had this acquisition's first frame was silent. So the run may list a frame or "
     "two before its start as missing, and a pattern by frame number gives no tags. Start that machine's gateway."
@@ -45,10 +49,6 @@ START_UNKNOWN = (
 
 # These are the reasons for which a whole frame is lost. DROPPED makes a warning of one.
 DROPPED = "detector: some frames are dropped. "
-NUMBERS_FELL = (
-    "The frame numbers were set back without a new acquisition id, to the first number of the acquisition before. So "
-    f"this one is refused. Start another. {_DO_NOT_SET_BACK}"
-)
 NO_ROOM = "The gateway's buffer was full: they came faster than frames could be reduced and saved."
 TOO_LITTLE = "Less than half of a frame arrived. Check each module's link, slsReceiver and readnrows."
 END_MISSED = (
@@ -58,10 +58,10 @@ END_MISSED = (
 
 UNMATCHED = (
     "Frames were lost. Too few ports sent them with the same numbers. Check each module's link and slsReceiver. "
-    f"{_BRING_IN_STEP} If the ports that sent the last frames are gone for good, restart the gateway."
+    f"{_BRING_IN_STEP}"
 )
 NUMBERS_RESTARTED = (
     "The frame numbers have fallen without a new acquisition id, as after a power cycle. This acquisition is saved, "
-    f"but the next is refused if it begins with the same number. {_DO_NOT_SET_BACK}"
+    f"but lost frames could leave it in doubt which one a port is sending. {_DO_NOT_SET_BACK}"
 )
 NUMBERS_MISSED = "Frame numbers {} to {} went by while the gateway was down. Any such frames are in no run."

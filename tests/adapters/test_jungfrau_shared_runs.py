@@ -1,0 +1,228 @@
+"""Each shot is in the one run of its acquisition, and has its true number or no tag, whatever befalls the machines.
+
+Each seed draws a detector, acquisitions of any length and gap, and faults. Coordinators and boards are real, time is
+virtual, and there are no pixels. A frame's pulse id names its shot.
+"""
+
+import asyncio
+import math
+import os
+from collections import defaultdict
+from functools import partial
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from beamloop.adapters.gateway.serving import alongside
+from beamloop.adapters.sls.coordinator import Coordinator
+from beamloop.adapters.sls.handover import RingFrame, TakeFrames
+from beamloop.adapters.sls.header import TICKS_HZ, Part
+from beamloop.adapters.sls.reports import Arrival, Event, part_report, report_of
+from beamloop.adapters.sls.ring import Layout, Ring
+from beamloop.adapters.sls.shared_runs import SharedRuns
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.log.claims import ClaimBoard
+from beamloop.model.records import PHASE_UNKNOWN
+from beamloop.net.calls import Router
+from beamloop.sim.virtual import World
+from tests.adapters.sls import CELL_15
+from tests.adapters.test_jungfrau_stream import emptied
+
+RATE_HZ, EDGES = 50, ("edge0", "edge1", "edge2")
+FAULTS = "stall", "death", "receiver", "cut", "edge"
+
+
+class Site:
+    """`frames` has, by shot, what the lanes were given. `due` has the shots that reached a gateway which lived on."""
+
+    def __init__(self, seed, n_machines=None, n_ports=1):
+        self.world, self.random, self.n_ports = World(seed), (random := Random(seed)), n_ports
+        self.names = [f"gateway{n}" for n in range(n_machines or random.choice([2, 3]))]
+        self.habit = random.choice(["numbers run on", "set back with an id", "set back"])
+        self.begins_anew, self.delay_s = random.random() < 0.5, random.choice([0, 0.003, 0.5])
+        counters = [f"{name}:1" for name in self.names]
+        self.cluster = Cluster(
+            DetectorConfig("", RATE_HZ, stream_delay_s=0.02),
+            InstrumentConfig(counters[0], standby_counters=tuple(counters[1:])),
+            IndexingConfig("", at_hutch=False),
+            tuple(Node(name, "edge", f"{name}:1") for name in EDGES),
+        )
+        self.machines, self.shots, self.frames, self.due = {}, [], defaultdict(list), {}
+        self.deaf, self.firsts, self.first_number, self.n_acquisitions = (
+            set(),
+            {},
+            random.choice([1, 7001]),
+            0,
+        )
+        self.edges_have_boards = True
+
+    async def edge(self, host):
+        router = Router()
+        if self.edges_have_boards:
+            ClaimBoard(host).add_routes(router)
+        async with host.listen(f"{host.name}:1", router):
+            await asyncio.Future()
+
+    async def gateway(self, place, host):
+        ring, pipes = (
+            Ring(Layout(self.n_ports, 4, 1000, 8, 1, len(self.names))),
+            [bytearray() for _ in range(self.n_ports)],
+        )
+        os.close(ring.descriptor)
+        shared, ring.clear_at[:] = SharedRuns(host, self.cluster, place, self.n_ports), math.inf
+        coordinator = Coordinator(host, ring, [partial(emptied, pipe) for pipe in pipes], shared)
+        self.machines[place] = SimpleNamespace(
+            pipes=pipes, now=host.now, backlog=None, coordinator=coordinator
+        )
+        shared.add_routes(router := Router())
+        async with host.listen(f"{host.name}:1", router), alongside(coordinator.run()):
+            while True:
+                for message in (await coordinator.answer(TakeFrames(0, []))).messages:
+                    if isinstance(message, RingFrame):
+                        self.frames[message.pulse_id - 1].append(message)
+
+    def send(self, place, port, part=None, shot=None, published_after=math.inf):
+        if not (machine := self.machines.get(place)) or (place, port) in self.deaf:
+            return
+        if machine.backlog is not None:
+            machine.backlog.append((port, part, shot))
+        elif part:
+            arrival = Arrival(
+                shot % 1000, machine.now(), min(published_after, machine.now() - 0.02), -1, shot + 1
+            )
+            machine.pipes[port] += part_report(part, arrival)
+            self.due[shot] = place
+        else:
+            machine.pipes[port] += report_of(Event.END)
+
+    async def acquire(self, count):
+        self.firsts, file_index = {}, self.n_acquisitions * (self.habit == "set back with an id")
+        await asyncio.sleep(self.delay_s)  # Until the first trigger.
+        for index in range(count):
+            place, number = (
+                (index if self.begins_anew else len(self.shots)) % len(self.names),
+                self.first_number + index,
+            )
+            ticks = round((self.delay_s + index / RATE_HZ) * TICKS_HZ)
+            for port in range(self.n_ports):
+                header = number, number - self.firsts.setdefault(place, number), 1, ticks, CELL_15, file_index
+                self.send(
+                    place, port, Part(1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *header), len(self.shots)
+                )
+            self.shots.append((self.n_acquisitions, index))
+            await asyncio.sleep(1 / RATE_HZ)
+        for place in range(len(self.names)):
+            for port in range(self.n_ports):
+                self.send(place, port)
+        self.n_acquisitions += 1
+        self.first_number += count * (self.habit == "numbers run on")
+
+    async def suffer(self, fault, place, lasts_s):
+        name = self.names[place]
+        if fault == "stall":
+            machine = self.machines[place]
+            machine.backlog, since = [], machine.now()
+            self.world.pause(name)
+            await asyncio.sleep(lasts_s)
+            backlog, machine.backlog = machine.backlog, None
+            for message in backlog:
+                self.send(place, *message, since)
+            self.world.resume(name)
+        elif fault == "death":
+            self.world.power_loss(name)
+            del self.machines[place]
+            self.due = {shot: at for shot, at in self.due.items() if at != place}
+            await asyncio.sleep(lasts_s)
+            self.world.start(name)
+        elif fault == "receiver":
+            self.deaf = {(place, port) for port in range(self.n_ports)}
+            await asyncio.sleep(lasts_s)
+            self.deaf = set()
+            self.firsts.pop(place, None)
+        elif fault == "cut":
+            self.world.partition([name], [*(it for it in self.names if it != name), EDGES[place]])
+            await asyncio.sleep(lasts_s)
+            self.world.heal()
+        else:
+            self.world.power_loss(EDGES[place])
+            await asyncio.sleep(lasts_s)
+            self.world.start(EDGES[place])
+
+    async def draw_faults(self, kinds):
+        for _ in range(3 * bool(kinds)):
+            await asyncio.sleep(self.random.uniform(0.1, 4))
+            place = self.random.randrange(len(self.names))
+            await self.suffer(self.random.choice(kinds), place, self.random.choice([0.3, 0.6, 2, 5]))
+
+    async def draw_acquisitions(self):
+        for _ in range(12):
+            await self.acquire(self.random.choice([1, 2, 3, 4, 7, 25, 61, 150]))
+            await asyncio.sleep(self.random.choice([0.2, 0.2, 0.5, 2]))
+
+    def play(self, story):
+        async def whole():
+            for name in EDGES:
+                self.world.start(name, self.edge)
+            for place, name in enumerate(self.names):
+                self.world.start(name, partial(self.gateway, place))
+            await asyncio.sleep(0.5)
+            await story()
+            await asyncio.sleep(15)
+
+        self.world.run(whole())
+        return self
+
+    def check(self):
+        """Returns the acquisitions whose frames have no tags."""
+        assert self.due.keys() <= self.frames.keys(), "a frame was thrown away"
+        runs, untagged = defaultdict(set), set()
+        for shot, (frame, *again) in self.frames.items():
+            acquisition, index = self.shots[shot]
+            runs[acquisition].add((frame.key, frame.number - index))
+            assert not again
+            if frame.tag == PHASE_UNKNOWN:
+                untagged.add(acquisition)
+                assert 0 <= frame.number - index < len(self.names), f"{acquisition} lacks room for a shot"
+            else:
+                assert frame.number == index, f"{acquisition} has wrong tags"
+        assert all(len(own) == 1 for own in runs.values()), f"an acquisition is split: {runs}"
+        assert len({min(own)[0] for own in runs.values()}) == len(runs), f"acquisitions share a run: {runs}"
+        return untagged
+
+
+def drawn(seed, kinds):
+    site = Site(seed)
+    return site.play(lambda: asyncio.gather(site.draw_acquisitions(), site.draw_faults(kinds)))
+
+
+@pytest.mark.parametrize("kinds", [(), *((it,) for it in FAULTS), FAULTS], ids=" ".join)
+@pytest.mark.parametrize("seed", range(12))
+def test_each_shot_is_in_one_run_with_its_true_tag_or_none(seed, kinds):
+    drawn(seed, kinds).check()
+
+
+@pytest.mark.parametrize("fault", ["stall", "cut", "edge"])
+@pytest.mark.parametrize("edges_have_boards", [True, False])
+@pytest.mark.parametrize("place", range(3))
+def test_a_passing_fault_at_the_start_costs_no_tag(place, edges_have_boards, fault):
+    site = Site(0, 3)
+    site.first_number, site.delay_s = 7001, 0.003
+    site.edges_have_boards = edges_have_boards or fault == "cut"
+    assert not site.play(lambda: asyncio.gather(site.suffer(fault, place, 2), site.acquire(200))).check()
+    assert len(site.frames) == 200
+
+
+def test_all_machines_know_a_port_that_one_of_them_lacks():
+    site, dead = Site(0, 2, n_ports=2), []
+
+    async def story():
+        for site.deaf in {(0, 1)}, set():
+            await site.acquire(8 * RATE_HZ)
+            dead.append([machine.coordinator.dead_ports for machine in site.machines.values()])
+
+    site.play(story)
+    assert dead == [[{1}, {1}], [set(), set()]]
