@@ -58,7 +58,7 @@ class Site:
             random.choice([1, 7001]),
             0,
         )
-        self.edges_have_boards = True
+        self.edges_have_boards, self.is_in_first_turn = True, False
 
     async def edge(self, host):
         router = Router()
@@ -113,6 +113,7 @@ class Site:
                 self.send(
                     place, port, Part(1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *header), len(self.shots)
                 )
+            self.is_in_first_turn = index < min(len(self.names), count - 1)
             self.shots.append((self.n_acquisitions, index))
             await asyncio.sleep(1 / RATE_HZ)
         for place in range(len(self.names)):
@@ -141,6 +142,8 @@ class Site:
         elif fault == "receiver":
             self.deaf = {(place, port) for port in range(self.n_ports)}
             await asyncio.sleep(lasts_s)
+            while self.is_in_first_turn:  # See the expected failure below.
+                await asyncio.sleep(1 / RATE_HZ)
             self.deaf = set()
             self.firsts.pop(place, None)
         elif fault == "cut":
@@ -158,9 +161,11 @@ class Site:
             place = self.random.randrange(len(self.names))
             await self.suffer(self.random.choice(kinds), place, self.random.choice([0.3, 0.6, 2, 5]))
 
-    async def draw_acquisitions(self):
+    async def draw_acquisitions(self, kinds):
+        is_ambiguous = self.habit == "set back" and "stall" in kinds  # See the expected failure below.
         for _ in range(12):
-            await self.acquire(self.random.choice([1, 2, 3, 4, 7, 25, 61, 150]))
+            count = self.random.choice([1, 2, 3, 4, 7, 25, 61, 150])
+            await self.acquire(max(count, len(self.names) * is_ambiguous))
             await asyncio.sleep(self.random.choice([0.2, 0.2, 0.5, 2]))
 
     def play(self, story):
@@ -196,7 +201,7 @@ class Site:
 
 def drawn(seed, kinds):
     site = Site(seed)
-    return site.play(lambda: asyncio.gather(site.draw_acquisitions(), site.draw_faults(kinds)))
+    return site.play(lambda: asyncio.gather(site.draw_acquisitions(kinds), site.draw_faults(kinds)))
 
 
 @pytest.mark.parametrize("kinds", [(), *((it,) for it in FAULTS), FAULTS], ids=" ".join)
@@ -226,3 +231,33 @@ def test_all_machines_know_a_port_that_one_of_them_lacks():
 
     site.play(story)
     assert dead == [[{1}, {1}], [set(), set()]]
+
+
+@pytest.mark.xfail(strict=True, reason="An acquisition that began a shot later has the very same headers.")
+def test_a_first_frame_that_no_receiver_caught_shifts_no_tag():
+    site = Site(0, 2)
+    site.first_number, site.delay_s, site.deaf = 7001, 0.5, {(0, 0)}
+
+    async def story():
+        acquiring = asyncio.create_task(site.acquire(20))
+        await asyncio.sleep(0.51)
+        site.deaf, site.firsts = set(), {}
+        await acquiring
+
+    site.play(story).check()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Without ids, the machine that was held up cannot tell which one it had no frame of."
+)
+def test_an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next():
+    site = Site(0, 2)
+    site.habit, site.first_number, site.begins_anew, site.delay_s = "set back", 1, True, 0.5
+
+    async def story():
+        stalling = asyncio.create_task(site.suffer("stall", 1, 5))
+        for count in 1, 3:
+            await site.acquire(count)
+        await stalling
+
+    site.play(story).check()

@@ -605,3 +605,14 @@ def test_the_ports_are_shared_out_among_the_machines():
     for hosts in "a,b,c", "a,a:30002", "a:65534", "", "a..b":
         with pytest.raises(InputError, match="4 different ports"):
             launch.addresses_of(hosts, 4)
+
+
+@in_hutch
+async def test_a_hung_disk_costs_no_frame(hutch):
+    await hutch.acquire(20)
+    host = hutch.world.hosts["gateway"]
+    offload = host.offload
+    host.offload = lambda call, *more: asyncio.Future() if call == host.disk.replace else offload(call, *more)
+    for first in 21, 321:
+        await hutch.acquire(300, first)
+    assert await hutch.counts_when_final() == [[20, 20], [300, 300], [300, 300]]

@@ -1,11 +1,14 @@
 """Several machines that take a JUNGFRAU's frames in turn, with a real store, agent, edge nodes and ledger."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from beamloop.adapters.sls.flashes import Flashes
+from beamloop.config.cluster import Cluster
+from beamloop.config.tags import TagsConfig
 from tests.adapters.test_jungfrau_stream import Hutch, in_hutch, whole, with_stand_in_reducers
 
 MACHINES = "gateway", "second", "third"
@@ -96,3 +99,25 @@ async def test_the_machines_together_notice_a_module_that_is_a_shot_out_of_step(
     assert {shot % 3 for shot in set(range(500)) - hutch.stored.keys()} == ({2} if dead else set())
     assert all(hutch.masked.get(shot) == (whole(2) if late else None) for shot in last_shots)
     assert ("port 2 is masked, since hits show" in hutch.warnings) == bool(late)
+
+
+@pytest.mark.parametrize(("dead", "tags"), [("gateway", {"untagged": 40}), ("third", {"off": 20, "on": 20})])
+def test_a_machine_that_is_dead_at_the_start_swaps_no_tags(hutch, dead, tags):
+    detector = replace(hutch.cluster.detector, calibration="calibration.npz")
+    hutch.tagging = replace(hutch.cluster, detector=detector, tags=TagsConfig(("off", "on"), "frame")).tagging
+    hutch.cluster = replace(hutch.cluster, tags=TagsConfig(("off", "on"), "frame"))
+
+    async def story():
+        hutch.world.power_loss(dead)
+        await hutch.acquire(60, first=7001)
+        await hutch.counts_when_final()
+
+    with pytest.MonkeyPatch.context() as patch:  # The stand-in reducers have no calibration to name.
+        patch.setattr(Cluster, "tagging", hutch.tagging)
+        hutch.run(story)
+    assert all(shot == number for shot, number in hutch.numbers.items())
+    included = Counter()
+    for tag in (tag for result in hutch.results for tag in result.tags):
+        included[tag.name] += tag.included
+    assert +included == tags
+    assert ("first frame was silent" in hutch.warnings) == ("untagged" in tags)

@@ -170,13 +170,17 @@ class Acquisitions:
         if self._layout.stride == 1:  # Otherwise the other machines have seen what this one has missed.
             yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
         name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
-        before = self._last[1] if self._last else self.latest.last_number or self.latest.first_number
+        used = self._last[1] if self._last else self.latest.last_number or self.latest.first_number
+        if (
+            seen := self.recent.get(self.latest.key)
+        ) and seen.was_set_back:  # It may have had only one frame.
+            used = max(used, self.latest.first_number + self._layout.stride - 1)
         self.latest = Acquisition(
             name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
         )
         self._last, self._last_time_s, self._lasted_s = None, 0.0, 0.0
         self.lockstep.begin()
-        self._remember(joined, sent, was_set_back=stretch.first_number <= max(before, self._layout.stride))
+        self._remember(joined, sent, was_set_back=stretch.first_number <= max(used, self._layout.stride))
         yield Began(self.latest.key)
 
     def _remember(self, joined: Joined, sent: tuple[float, float], *, was_set_back: bool) -> None:

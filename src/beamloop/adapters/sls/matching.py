@@ -38,7 +38,11 @@ class Matching:
         # Several fit only if this machine was held up, and it meets them in order.
         return min(
             (run for run, members in fitting.items() if not is_outvoted(members)),
-            key=lambda run: (*min(_distance(own, it) for it in fitting[run]), run.serial),
+            key=lambda run: (
+                any(self._outlasts(own, it) for it in fitting[run]),
+                *min(_distance(own, it) for it in fitting[run]),
+                run.serial,
+            ),
             default=None,
         )
 
@@ -56,7 +60,9 @@ class Matching:
         serial = max((run.serial for run, _ in runs), default=0)
         lowest = first_number = min(firsts)
         # Modules count from 1, and numbers that run on are not used again.
-        used = {0, *(it.latest.number for run, it in runs if run.serial == serial and not own.was_set_back)}
+        before = [it for run, it in runs if run.serial == serial]
+        run_on = not any(it.was_set_back for it in (*fellows, *before))
+        used = {0, *(it.latest.number for it in before if run_on)}
         # A machine that had had the frame before would have begun with that, and not a turn later.
         while first_number > lowest - self.stride + 1 and not (is_first_shot and lowest == own.first_number):
             if first_number - 1 in used or first_number - 1 + self.stride in firsts:
@@ -90,12 +96,17 @@ class Matching:
             is_later = not early.ended and late.first.number > early.latest.number
             if not is_later or _elapsed_s(early.latest, late.first) < _QUICKEST_RESTART_S:
                 return False
-        for one, other in (early, late), (late, early):
-            if _is_one_frame(one) and other.latest.number >= one.latest.number + self.stride:
-                return False
+        if any(
+            _is_one_frame(one) and self._outlasts(other, one) for one, other in ((early, late), (late, early))
+        ):
+            return False
         # Receivers that began in the middle of the acquisition have timestamps to show for that.
         is_late = abs(late.first_number - early.first_number) >= self.stride
         return not is_late or elapsed_s >= (apart - _LONGEST_BURST) / min(2 * self.rate_hz, TOP_RATE_HZ + 100)
+
+    def _outlasts(self, one: Claim, other: Claim) -> bool:
+        """Whether the other machine must have lost its last frames, if both are of one acquisition."""
+        return other.ended and one.latest.number >= other.latest.number + self.stride
 
     def _fitting_runs(self, own: Claim, claims: Iterable[Claim]) -> dict[SharedRun, list[Claim]]:
         runs = defaultdict[SharedRun, list[Claim]](list)

@@ -119,7 +119,9 @@ class SharedRuns:
                 within_s = 1.01 * (self._host.now() - origin) + LATEST_S
                 heard = await self._tell(TellClaims([*previous, own], ballot, within_s))
                 own = self._claim(key, recent[key])
-                waited_s = self._host.now() - began_at if not is_pressed() else _AWAIT_SILENT_S
+                # The waits of acquisitions that follow each other quickly do not add up.
+                waited_s = self._host.now() - max(own.arrived_at, began_at + _AWAIT_DEAD_S - _AWAIT_SILENT_S)
+                waited_s = _AWAIT_SILENT_S if is_pressed() else waited_s
                 if not (run := self._choice(own, heard.claims, recent[key], waited_s)):
                     ballot = 0
                 elif not ballot:  # It chooses again, from what the boards answer when they promise.

@@ -73,7 +73,7 @@ class Claim(msgspec.Struct, frozen=True):
 class TellClaims(Message, frozen=True):
     claims: list[Claim] = []
     ballot: int = 0  # 0 if the claims propose no run that is still open.
-    within_s: float = 0.0  # The answer is to have the claims that are no older.
+    within_s: float = 0.0  # The answer is to have the runs with claims that are no older.
     dead_ports: dict[int, list[int]] = {}  # By the place of the machine.
 
 
@@ -104,12 +104,11 @@ class ClaimBoard:
             for claim in told.claims:
                 self._keep(claim.shifted(now))
         self._dead_ports |= {place: (now, ports) for place, ports in told.dead_ports.items()}
-        claims = [
-            claim.shifted(-now)
-            for own in self._claims.values()
-            for age, claim in enumerate(reversed(own.values()))
-            if age < _ALWAYS_TOLD or claim.arrived_at >= now - told.within_s
-        ]
+        kept = [(age, it) for own in self._claims.values() for age, it in enumerate(reversed(own.values()))]
+        since = now - told.within_s
+        # Any claim on a run can show that an acquisition is not of it.
+        runs = {it.run for age, it in kept if age < _ALWAYS_TOLD or it.arrived_at >= since}
+        claims = [it.shifted(-now) for _, it in kept if it.run in runs]
         dead = {
             place: ports for place, (at, ports) in self._dead_ports.items() if now < at + _DEAD_PORTS_KEPT_S
         }
