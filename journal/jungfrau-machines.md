@@ -1,5 +1,7 @@
 # Several machines for one JUNGFRAU
 
+The way of agreeing that is chosen here failed, and [one arbiter](jungfrau-arbiter.md) has replaced it.
+
 ## The problem
 
 Modules can deal their frames out in turn, so that each machine gets whole frames. Each gateway then sees another first frame, and would make a run of its own with most frames missing.

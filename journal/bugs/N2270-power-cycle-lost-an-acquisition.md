@@ -25,6 +25,6 @@ The last two rows are beyond the joiner's assumptions. They show that the wider 
 
 **Test.** `test_every_acquisition_is_saved_though_the_detector_is_switched_off_and_on_twice` in `tests/adapters/test_jungfrau_acquisitions.py`, and `test_the_first_acquisition_after_a_power_cycle_is_saved` in `test_jungfrau_stream.py`. The seeded faults no longer excuse the acquisition after a restart.
 
-**What is left.** If the only acquisition since the last power cycle also began with frame 1, the next is still refused. Its headers are those of a user who sets the numbers back.
+**The rest.** An acquisition was still refused if the only one before it had also begun with frame 1. It is saved since [N3027](N3027-acquisitions-that-were-set-back-were-refused.md).
 
 **Cost.** None.

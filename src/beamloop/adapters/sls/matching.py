@@ -100,6 +100,8 @@ class Matching:
             _is_one_frame(one) and self._outlasts(other, one) for one, other in ((early, late), (late, early))
         ):
             return False
+        if early.ended and late.first_number >= early.latest.number + self.stride:
+            return False
         # Receivers that began in the middle of the acquisition have timestamps to show for that.
         is_late = abs(late.first_number - early.first_number) >= self.stride
         return not is_late or elapsed_s >= (apart - _LONGEST_BURST) / min(2 * self.rate_hz, TOP_RATE_HZ + 100)
