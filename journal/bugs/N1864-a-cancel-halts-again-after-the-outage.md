@@ -1,6 +1,6 @@
 # N1864: a cancelled tune is halted again after the outage
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that had not written the code, on real processes.
 
@@ -8,7 +8,7 @@
 
 **Cause.** By the code, only an active agent notes a halt on the move. Its successor finds a move that is called off and may still run.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The gateway skips the stop of a move for which it has carried out a halt: see [N3141](N3141-a-stop-acted-twice.md).
 
 **Test.** The expected failure `tests/control/test_halts.py::test_a_cancel_that_a_standby_has_carried_out_leaves_a_later_turn_by_hand_alone`.
 

@@ -14,3 +14,5 @@ The active agent refused the halt, since it had decided that stop. The standby c
 **Fix.** The active agent answers the retry of a recent stop from memory, so no halt is sent. If the active agent does not answer either, a retry still halts the motors, like any stop in an outage.
 
 **Test.** `test_a_delayed_halt_and_the_retry_of_a_decided_stop_leave_a_later_move_alone` in `tests/control/test_halts.py`. With two agents and without the fix, the later move ends at 20 of its 100.
+
+**Second fix.** That left the retry while the active agent is silent. [N3141](N3141-a-stop-acted-twice.md) cures it.

@@ -12,7 +12,7 @@
 
 The first attempt kept undecided stops in the tenure, and lost them, since a store's restart ends every tenure. A second noted the halt in the stop's rejection, which only some deciding agents can know. Clients now go by the time that the answer took.
 
-A target that waits for `SPMG` to be Go is still left. By the note in `test_motor_record.py`, the real record goes there whatever `VAL` is set back to, so that write would only hide it from the person who presses Go. That was not tried again.
+A target that waits for `SPMG` to be Go is still left. By the note in `test_motor_record.py`, the real record goes there whatever `VAL` is set back to, so that write would only hide it from the person who presses Go. That was not tried again. Since 0.8.0 such a stop fails, and names the target that the motor will go to (`control/motor_record::a_stop_leaves_in_sight_the_target_of_a_motor_that_a_person_has_paused`, which asserted the silence before). Whether writing `SPMG` = Stop discards the target needs a real IOC.
 
 **Test.** `tests/control/test_halts.py`, `tests/api/test_client_steering.py::test_a_stop_halts_the_motors_without_the_store`
 

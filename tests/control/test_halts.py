@@ -332,7 +332,6 @@ def test_the_cancel_of_a_tune_in_an_outage_halts_only_its_own_knobs(state, monke
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A standby notes no halt on the move.")
 def test_a_cancel_that_a_standby_has_carried_out_leaves_a_later_turn_by_hand_alone(monkeypatch):
     monkeypatch.delattr(Instrument, "stop_knobs")
     bench = Bench()
@@ -347,5 +346,94 @@ def test_a_cancel_that_a_standby_has_carried_out_leaves_a_later_turn_by_hand_alo
         bench.world.start("store0")
         await asyncio.sleep(11)
         assert bench.instrument.values(bench.world.now())["dilution"] == 30
+
+    bench.run(story)
+
+
+def test_a_stop_that_was_halted_for_in_an_edge_outage_leaves_a_later_turn_by_hand_alone():
+    bench, edges = Bench(), ["edge0", "edge1", "edge2"]
+
+    async def story():
+        await begin_long_move(bench)
+        for name in edges:
+            bench.world.kill(name)
+        assert HALTED in (await bench.send(id="stop", stop=True)).reason
+        await asyncio.sleep(3)
+        bench.instrument.turn("jet_um", -100.0)
+        for name in edges:
+            bench.world.start(name)
+        await asyncio.sleep(15)
+        assert (await bench.decision("stop")).reply.status == "accepted"
+        assert bench.instrument.values(bench.world.now())["jet_um"] == -100
+
+    bench.run(story)
+
+
+def test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started(monkeypatch):
+    bench, edges = bench_with_records(monkeypatch, x_mm="m", y_mm="n"), ["edge0", "edge1", "edge2"]
+
+    async def story():
+        bench.fields["m.DMOV"] = 0
+        await asyncio.sleep(1)
+        for name in edges:
+            bench.world.kill(name)
+        await bench.send(id="stop", stop=True)
+        assert set(bench.written) == {("m.STOP", 1)}
+        bench.written.clear()
+        bench.fields["n.DMOV"] = 0
+        for name in edges:
+            bench.world.start(name)
+        await asyncio.sleep(15)
+        assert (await bench.decision("stop")).reply.status == "accepted"
+        assert ("n.STOP", 1) not in bench.written
+
+    bench.run(story)
+
+
+def test_the_retry_of_a_decided_stop_leaves_a_later_move_alone_though_the_active_agent_is_silent():
+    bench = Bench()
+
+    async def story():
+        await begin_long_move(bench)
+        stop = bench.command(id="stop", stop=True)
+        assert (await bench.steering.submit(stop)).status == "accepted"
+        await bench.settled(0)
+        await bench.send(set={"jet_um": -100.0}, after="stop")
+        await asyncio.sleep(1)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        await bench.steering.submit(stop)
+        await asyncio.sleep(15)
+        assert bench.instrument.values(bench.world.now())["jet_um"] == -100
+
+    bench.run(story)
+
+
+def test_a_new_agent_does_not_give_an_unsent_move_its_whole_time_again():
+    bench = Bench(agents=1, move_timeout_s=10.0)
+
+    async def story():
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        assert (await bench.send(id="move", set={"jet_um": 5.0})).status == "accepted"
+        bench.world.kill("agent0")
+        await asyncio.sleep(6)
+        bench.world.start("agent0")
+        await asyncio.sleep(8)
+        bench.world.start("instrument")
+        assert (await bench.settled(0)).setting["jet_um"] == 0
+        assert (await bench.decision("move")).state == "failed"
+
+    bench.run(story)
+
+
+def test_a_tune_does_not_begin_against_an_epoch_that_a_command_has_outdated():
+    bench = Bench()
+
+    async def story():
+        outdated = bench.map.current.number
+        await bench.change(set={"jet_um": 5.0})
+        assert (await bench.send(id="try-tune-t-begin", epoch=outdated)).code == "wrong_epoch"
+        assert (await bench.send(id="try-tune-t-1", set={"jet_um": 1.0})).code == "trial_not_running"
 
     bench.run(story)

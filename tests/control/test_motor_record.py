@@ -306,7 +306,8 @@ def test_a_stop_leaves_in_sight_the_target_of_a_motor_that_a_person_has_paused()
     async def story(ioc, motors):
         ioc.fields["SPMG"] = PAUSE
         await ioc.write("m.VAL", 7.0)
-        await motors.stop(1, permitted)
+        with pytest.raises(Refused, match="will move to 7 when that is switched to Go"):
+            await motors.stop(1, permitted)
         await asyncio.sleep(1)
         assert (ioc.fields["RBV"], ioc.fields["VAL"]) == (0, 7)
 

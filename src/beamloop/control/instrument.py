@@ -379,9 +379,20 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
             if request.targets:
                 latest_move = request.order
                 knobs.move(request.command, request.targets)
+            elif is_carried_out(request):
+                pass
             elif not restarted or (reading := knobs.read()).moving or reading.tentative:
                 stop(request.command, request.only)
         return Done()
+
+    def is_carried_out(order: MoveKnobs) -> bool:
+        """A stop acts once. If a halt has done its work, whatever moves now was started by somebody else."""
+        return any(
+            halt.latest_move == latest_move
+            and (halt.command == order.command or order.order == latest_move)
+            and (not (halt.only and stop_knobs) or set() < set(order.only) <= set(halt.only))
+            for halt in halts
+        )
 
     async def answer_latest_move(_: AskLatestMove, __: memoryview) -> LatestMove:
         return LatestMove(latest_move, stop_knobs is not None)

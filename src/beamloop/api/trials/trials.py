@@ -101,6 +101,8 @@ class Trials:
         marker = Command(command_id(request.id, BEGIN), request.epoch, by=request.by, decisions=decisions)
         if (reply := await services.steering.submit(marker, f"a trial via {host.name}")).status == "unknown":
             raise Unreachable(f"The trial has not begun. {reply.reason}")
+        if reply.code == "wrong_epoch":
+            raise Rejected(reply.code, reply.reason or "")
         await (record := AgentRecord(services.store, request.epoch)).read()
         if not record.head.trial_lock.allows(request.id):
             raise InputError(

@@ -38,7 +38,8 @@ class CommandLog:
         self._config = cluster.instrument
         self._head = head
         self._unwritten: list[Decision] = []
-        self._timed_from = now
+        is_unsent = head.move is not None and head.move.state == "accepted" and bool(head.move.targets)
+        self._timed_from = now - is_unsent * max(unix_time() - head.move_unix_s, 0.0)
         self._inherited_order = 0 if head.move_withheld else head.order  # A predecessor may have sent it.
         self._first_rest_at: float | None = None
         if (move := head.move) and move.state == "accepted":
@@ -100,6 +101,8 @@ class CommandLog:
                     None if command.is_note else exclude(command),
                 )
                 return self._log(command, sender, reply, "settled", {}, exclusion=exclusion).reply
+            if is_beginning(command):
+                _check_epoch_of_beginning(command, turn)
             self._head.trial_lock.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
             if command.set or command.step:
@@ -273,7 +276,8 @@ class CommandLog:
             self._head.last_stop = stop
         elif targets.keys() - {RELOAD} and not command.confirm:  # The agent reloads by itself.
             self._head.last_stop = LastStop()
-        if not (is_beginning(command) and self._head.last_stop.has_overtaken(command)):
+        is_outdated = reply.code == "wrong_epoch" or self._head.last_stop.has_overtaken(command)
+        if not (is_beginning(command) and is_outdated):
             self._head.trial_lock = self._head.trial_lock.after(command, self._head.decisions)
         sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
@@ -290,6 +294,15 @@ class CommandLog:
             )
         )
         return self._unwritten[-1]
+
+
+def _check_epoch_of_beginning(marker: Command, turn: rules.Turn) -> None:
+    """A trial begins only against an epoch against which a move could be made."""
+    try:
+        rules.check_turn(replace(marker, step={"": 0.0}, across_series=True), turn)
+    except Rejected as error:
+        if error.code == "wrong_epoch":
+            raise
 
 
 def _may_run(move: Decision) -> bool:

@@ -1,9 +1,11 @@
 """The agent's end of the instrument: a gateway, EPICS, or both. `Unreachable` means that a call may be repeated."""
 
+import asyncio
 import math
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
+from itertools import compress
 
 from beamloop.config.instrument import InstrumentConfig, same_position
 from beamloop.control.agent.evidence import Span
@@ -146,8 +148,22 @@ class Devices:
         note: NoteStopping,
         confirm_write: ConfirmWrite,
     ) -> None:
-        if self._epics:
-            await self._epics.stop(order.step, confirm_leadership, earlier, note, order.only, confirm_write)
+        """A stop acts once. A record that has obeyed it as a halt, and moves now, was started by somebody else."""
+
+        async def is_due(epics: EpicsMotors, name: str) -> bool:
+            with suppress(BeamloopError):
+                if order.command in self._halted[name]:
+                    return await epics.record(name).heading_for() is None
+            return True
+
+        wanted = [name for name in self._halted if name in order.only or not order.only]
+        if not (epics := self._epics):
+            return
+        due = wanted
+        if any(order.command in self._halted[name] for name in wanted):
+            due = list(compress(wanted, await asyncio.gather(*(is_due(epics, it) for it in wanted))))
+        if due:
+            await epics.stop(order.step, confirm_leadership, earlier, note, due, confirm_write)
 
     async def stop_gateway(self, term: int, order: Order) -> None:
         only = tuple(name for name in order.only if name in self._gateway_knobs)

@@ -10,6 +10,7 @@ under way, for a stop of that move alone.
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
@@ -52,6 +53,9 @@ class Halting:
             self._kept = decode_file(host.disk.read(FILE), _Kept())
         self.undecided = {it.command.id: it for it in self._kept.stops}
         self._move = self._kept.move
+        self._spent = deque[str](
+            [], MAX_WAITING_COMMANDS
+        )  # Stops that the store has shown as rejected or over.
         self._has_news, self._has_changed = asyncio.Event(), asyncio.Event()
 
     def register(self, router: Router) -> None:
@@ -86,7 +90,10 @@ class Halting:
 
     def note_head(self, entry: bytes) -> None:
         """As the store has it now."""
-        self._move = decode_head(entry).motion
+        head = decode_head(entry)
+        self._move, stop_id = head.motion, head.last_stop.id
+        if stop_id and stop_id not in self._spent and not (head.move and head.move.command.id == stop_id):
+            self._spent.append(stop_id)
         self._has_changed.set()
 
     async def _tell_time(self, _: AskAgentTime, __: memoryview) -> AgentTime:
@@ -101,6 +108,8 @@ class Halting:
                 raise Unreachable("The halt has been delayed, and may no longer be wanted.")
 
         await confirm_leadership()
+        if request.stop.id in self._spent:
+            raise Refused("That stop has been decided.")
         stop, move = SubmitCommand(request.stop, request.sender), None
         only: tuple[str, ...] = ()
         tunes_move = None

@@ -143,6 +143,7 @@ class Record:
         """
         await self._withdraw_target(confirm_leadership)
         await self._write_stop(confirm_leadership)
+        await self._require_no_paused_move()
 
     async def halt(self, confirm_leadership: ConfirmWrite) -> None:
         """Like `stop`, but it writes no target. So it is `Refused` for as long as the record holds one."""
@@ -150,6 +151,16 @@ class Record:
             await self._write_stop(confirm_leadership)
         if await self.holds_a_target():
             raise Refused(f"{self.name} holds a target that it has not begun.")
+        await self._require_no_paused_move()
+
+    async def _require_no_paused_move(self) -> None:
+        """The record goes to such a target at Go whatever `VAL` is set back to, so only a person can take it back."""
+        target, position, switch = await self._read("VAL", "RBV", "SPMG")
+        if switch in _HELD and abs(target - position) > self._tolerance:
+            raise Refused(
+                f"{self.name}.SPMG holds the motor, which will move to {target:g} when that is switched to Go. "
+                "Call the move off at its controller first."
+            )
 
     async def _write_stop(self, confirm_leadership: ConfirmWrite) -> None:
         await confirm_leadership("STOP")
