@@ -50,12 +50,7 @@ class ClosedParts:
             sync_path(folder)
         self._spans: list[tuple[_Place, _Place]] = []  # By the part's number, less one.
         self.done = BatchSet()
-        while (path := self._record(self.count + 1, "json")).exists():
-            record = msgspec.json.decode(path.read_bytes(), type=_Record)
-            self._spans.append((record.first, record.last))
-            self.done = record.done
-        if self._draft(self.count).exists():
-            rename_durably(self._draft(self.count), self.folder_of(self.count))
+        self._complete()
         if any(it.name.isdecimal() and int(it.name) > self.count for it in self._parts.iterdir()):
             raise InputError(
                 f"{self._records} lacks the records of some parts, so their hits would be repeated. Put it back, or "
@@ -71,6 +66,7 @@ class ClosedParts:
 
     def new_draft(self) -> Path:
         """An empty folder for the next part."""
+        self._complete()
         shutil.rmtree(draft := self._draft(self.count + 1), ignore_errors=True)
         draft.mkdir()
         return draft
@@ -99,11 +95,22 @@ class ClosedParts:
                 )
         return np.concatenate(found)
 
-    def was_handed_on(self, number: int) -> bool:
-        return self._record(number, "handed-on").exists()
+    def handed_on_mark(self, number: int) -> Path:
+        """An empty file, which is made once the user's command has succeeded for the part."""
+        return self._record(number, "handed-on")
 
-    def note_handed_on(self, number: int) -> None:
-        put(self._record(number, "handed-on"), b"")
+    @property
+    def command_lock(self) -> Path:
+        return self._records / "command.lock"
+
+    def _complete(self) -> None:
+        """Take in every part that has a record, since `close` may have failed half way."""
+        while (path := self._record(self.count + 1, "json")).exists():
+            record = msgspec.json.decode(path.read_bytes(), type=_Record)
+            self._spans.append((record.first, record.last))
+            self.done = record.done
+        if self._draft(self.count).exists():
+            rename_durably(self._draft(self.count), self.folder_of(self.count))
 
     def _draft(self, number: int) -> Path:
         return self._parts / f".{number:06d}{UNFINISHED}"

@@ -6,8 +6,10 @@ silent, is simply in a later part.
 
 import asyncio
 import math
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -76,6 +78,38 @@ async def follow(
                 return follower.parts.count
 
 
+class _Draft:
+    """The part that is being written."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.written = [np.empty(0, WRITTEN)]
+        self._files: set[Path] = set()
+
+    async def write(self, exporter: PartExporter, setups: SetupWriter, part: Part, new: Found) -> Table:
+        """Returns the numbers of the frames that it wrote. After a `BeamloopError`, none of them is in the draft."""
+        try:
+            files, written = await exporter.write_once(part, new), []
+            for table, apart in (new.winners, False), (new.disputed, True):
+                held = frames_held(
+                    self.folder / it
+                    for it in files
+                    if it.endswith(".cxi") and it.startswith(DISPUTED) == apart
+                )
+                written.append(
+                    written_keys(part.epoch.run, table["row"][np.isin(table["row"]["frame"], held)])
+                )
+            if len(written[0]) and part.epoch.number != NO_EPOCH:
+                await setups.write(exporter.subject_of(part), into=self.folder)
+        except BeamloopError:
+            for path in {*self.folder.rglob("*.cxi"), *self.folder.rglob("*.stream")} - self._files:
+                path.unlink()
+            raise
+        self._files.update(self.folder / it for it in files)
+        self.written += written
+        return np.concatenate(written)["frame"]
+
+
 class _Follower:
     def __init__(
         self, snapshot: Snapshot, folder: Path, helpers: Helpers, say: Callable[[str], None]
@@ -91,7 +125,8 @@ class _Follower:
         while True:
             began = self._host.now()
             try:
-                trouble = await self._turn(0.0 if self._has_backlog else SETTLE_SHARE * every_s)
+                with writing_into(self._folder):
+                    trouble = await self._turn(0.0 if self._has_backlog else SETTLE_SHARE * every_s)
             except BeamloopError as error:
                 trouble, self._has_backlog = f"{error} No hit is lost, and this export keeps trying.", False
             if trouble != self._trouble:
@@ -106,24 +141,39 @@ class _Follower:
             trouble = await self._turn(0.0)
         if trouble or len(self._waiting):
             raise BeamloopError(f"{trouble or 'Some hits could not be read.'} Export again.")
+        if lacks := list(self._lacks()):
+            raise BeamloopError(f"The parts lack hits that no node could give: {'; '.join(lacks)}.")
+
+    def _lacks(self) -> Iterator[str]:
+        """The nodes no longer list a batch that they have found to be damaged, so only the results know of it."""
+        for run, results in groupby(self._snapshot.results.values(), lambda result: result.run):
+            frames = np.sort(self.parts.hits_among(run, -sys.maxsize, sys.maxsize)["frame"])
+            for result in results:
+                edge, first = result.edge, result.first_frame
+                written = int(np.diff(frames.searchsorted([first, first + edge.coverage.captured]))[0])
+                if written < (saved := edge.pixels.two + edge.pixels.one):
+                    yield f"epoch {result.epoch} has {written:,} of {saved:,}"
 
     async def _turn(self, settle_s: float) -> str:
         """Close at most one part. Returns what keeps any hits out of the parts, in words."""
         with closing(Source(self._snapshot)) as source:
             await source.ask_all_nodes()
-            unread = await source.new_frames(self._read, self._note, self._room())
+            has_left_some = await source.new_frames(self._read, self._note, self._room())
         await asyncio.sleep(settle_s)
         if self._is_running:
             self._snapshot = await read_again(self._snapshot)
         due, count = self._due(), len(self._waiting)
         chosen = due[np.lexsort([self._waiting[name][due] for name in ("frame", "run", "tries")])][:MOST_HITS]
         self._waiting["tries"][chosen] += 1
-        if len(chosen):
-            await self._close_part(self._waiting[np.sort(chosen)])
-        self._has_backlog = (len(self._waiting) < count or not count) and (unread or len(due) > len(chosen))
+        failure = await self._close_part(self._waiting[np.sort(chosen)]) if len(chosen) else ""
+        self._has_backlog = (len(self._waiting) < count or not count) and (
+            has_left_some or len(due) > len(chosen)
+        )
         if source.silent:
             return f"{', '.join(sorted(source.silent))} did not answer. Hits that only it holds come in a later part."
-        return "The pixels of some hits are on no node that answers." * bool(
+        if source.unread:
+            return f"{len(source.unread):,} batches could not be read, so their hits are in no part."
+        return failure or "The pixels of some hits are on no node that answers." * bool(
             (self._waiting["tries"] > 0).any()
         )
 
@@ -151,50 +201,56 @@ class _Follower:
     def _epochs_of(self, hits: Table) -> Table:
         """The number of each one's epoch, or `NO_EPOCH`."""
         known, results = self._snapshot.map, self._snapshot.results
-        numbers, epoch = [], None
-        for run, frame in hits[["run", "frame"]].tolist():
-            if not (epoch and epoch.run == run and epoch.first_frame <= frame < (epoch.end_frame or 0)):
-                found = known.epochs.last_up_to((run, frame))
-                epoch = ended_epoch(found, known, results) if found else None
-            numbers.append(
-                epoch.number if epoch and epoch.run == run and frame < (epoch.end_frame or 0) else NO_EPOCH
-            )
-        return np.array(numbers, np.int64)
+        order = np.lexsort([hits["frame"], hits["run"]])
+        runs, frames, numbers = hits["run"][order], hits["frame"][order], np.full(len(hits), NO_EPOCH)
+        first = 0
+        while first < len(order):
+            run, frame, count = runs.item(first), frames.item(first), 1
+            found = known.epochs.last_up_to((run, frame))
+            epoch = ended_epoch(found, known, results) if found else None
+            if epoch and epoch.run == run and frame < (epoch.end_frame or 0):
+                count = int(
+                    frames[first : runs.searchsorted(run, "right")].searchsorted(epoch.end_frame or 0)
+                )
+                numbers[order[first : first + count]] = epoch.number
+            first += count
+        return numbers
 
-    async def _close_part(self, hits: Table) -> None:
-        draft, written, settled = (
-            self.parts.new_draft(),
-            [np.empty(0, WRITTEN)],
-            np.zeros(len(self._waiting), bool),
-        )
+    async def _close_part(self, hits: Table) -> str:
+        """Returns why some hits could not be written. They go on waiting, and hold up no others."""
+        draft, failure = _Draft(self.parts.new_draft()), ""
+        settled = np.zeros(len(self._waiting), bool)
         with closing(Source(self._snapshot)) as source:
             await source.ask_all_nodes()
-            exporter = PartExporter(source, draft, True, self._helpers, lambda _: None)
+            exporter = PartExporter(source, draft.folder, True, self._helpers, lambda _: None)
             setups = SetupWriter(source, self._folder)
             for part, frames in self._stretches(hits):
                 found = await source.find(part, await source.locate(part))
-                new, earlier = self._new_in(found, part, frames)
-                files = await exporter.write_once(part, new)
-                for table, apart in (new.winners, False), (new.disputed, True):
-                    held = frames_held(
-                        draft / it for it in files if it.endswith(".cxi") and it.startswith(DISPUTED) == apart
+                untried = hits["frame"][(hits["run"] == part.epoch.run) & (hits["tries"] == 1)]
+                untried = np.intersect1d(frames, untried)
+                for chosen in [frames, untried] if 0 < len(untried) < len(frames) else [frames]:
+                    new, earlier = self._new_in(found, part, chosen)
+                    try:
+                        done = np.append(earlier, await draft.write(exporter, setups, part, new))
+                    except BeamloopError as error:
+                        failure = f"Some hits of run {part.epoch.run} cannot be written. {error}"
+                        continue
+                    settled |= (self._waiting["run"] == part.epoch.run) & np.isin(
+                        self._waiting["frame"], done
                     )
-                    written.append(
-                        written_keys(part.epoch.run, table["row"][np.isin(table["row"]["frame"], held)])
-                    )
-                    earlier = np.append(earlier, held)
-                settled |= (self._waiting["run"] == part.epoch.run) & np.isin(self._waiting["frame"], earlier)
-                if len(written[-2]) and part.epoch.number != NO_EPOCH:
-                    await setups.write(exporter.subject_of(part), into=draft)
-        waiting, new_hits = self._waiting[~settled], np.concatenate(written)
+                    break
+        waiting, new_hits = self._waiting[~settled], np.concatenate(draft.written)
         if len(new_hits):
             more = {"part": self.parts.count + 1, "hits": len(new_hits)}
-            await asyncio.to_thread(write_manifest, draft, self._snapshot, **more)
+            await asyncio.to_thread(write_manifest, draft.folder, self._snapshot, **more)
             unsettled = BatchSet.of(map(BatchId._make, np.unique(waiting[["stream", "sequence"]]).tolist()))
             self._say(
                 f"Wrote {len(new_hits):,} hits into {self.parts.close(new_hits, self._read - unsettled)}"
             )
+            for lack in setups.lacking:
+                self._say(f"{lack}, since no node gives it. A later part or a plain export may bring it.")
         self._waiting = waiting
+        return failure
 
     def _stretches(self, hits: Table) -> Iterator[tuple[Part, Table]]:
         """For each file that these hits need, its range and their frame numbers."""
