@@ -68,8 +68,8 @@ class Shift(run._Run):
     def __init__(self, seed, story, *, scripted=True, edge_gib=None, has_cell=True):
         draw = run._draw_cluster
 
-        def with_standbys(random):
-            while len((cluster := draw(random)).nodes("ledger")) < 2 or (
+        def with_standbys(random, seed):
+            while len((cluster := draw(random, seed)).nodes("ledger")) < 2 or (
                 edge_gib and not cluster.nodes("archive")
             ):
                 pass

@@ -148,6 +148,8 @@ class Detector:
         self._host = world.host("detector")
         self._armings = [_Arming()]
         self._rows: dict[tuple[int, int], list[float]] = {}
+        self._holds_next_blanks = False
+        self._held_back: list[tuple[int, Table]] = []
         edges, window_s = cluster.nodes("edge"), cluster.detector.resend_window_s
         build = partial(reducer_for_lane, self._host.random)
         self._lanes = [
@@ -211,6 +213,19 @@ class Detector:
         arming = self._armings[-1]
         arming.leap = self._captured(arming, self._world.now()), size
 
+    def hold_back_blanks(self) -> None:
+        """The next block without a hit waits for `release_blanks`."""
+        self._holds_next_blanks = True
+
+    def release_blanks(self) -> bool:
+        """Send the oldest block that is held back. Returns whether there was one."""
+        self._holds_next_blanks = False
+        if not self._held_back:
+            return False
+        run, info = self._held_back.pop(0)
+        self._lanes[self.busiest_lane].offer(run, info, pixels_for([False] * len(info)))
+        return True
+
     def leaps(self) -> list[tuple[int, int, int]]:
         """Run, first and end of the numbers that were left out."""
         leapt = (arming for arming in self._armings if arming.leap[1] and arming.offered > arming.leap[0])
@@ -255,6 +270,9 @@ class Detector:
         info["frame"] = [arming.number_of(place) for place in range(first, arming.offered)]
         hits = [random.random() < 0.3 for _ in info]
         is_dealt, sent = random.random() >= traffic.drop_prob, False
+        if self._holds_next_blanks and not any(hits):
+            self._held_back.append((arming.run, info))
+            self._holds_next_blanks, is_dealt, sent = False, False, True
         for _ in range(is_dealt * (1 + (random.random() < traffic.duplicate_prob))):
             wait_s = random.uniform(0, traffic.late_max_s) if random.random() < traffic.late_prob else 0.0
             lane = random.choices(range(len(self._lanes)), traffic.lane_weights)[0]

@@ -27,6 +27,7 @@ class Historian:
         self.lines: list[Json] = []
         self.breaches: list[str] = []
         self._world, self._feeds = world, feeds
+        self._turn = asyncio.Lock()
         self._held: dict[int, tuple[Result, list[Window]]] = {}
 
     async def run(self) -> NoReturn:
@@ -34,8 +35,17 @@ class Historian:
         while True:
             await asyncio.sleep(world.random.uniform(0, 2 * ASK_EVERY_S))
             if running := [name for name in self._feeds if name in world.hosts]:
-                name = world.random.choice(running)
-                asking = world.hosts[name].spawn(self._ask(self._feeds[name]))
+                await self._ask_through(world.random.choice(running))
+
+    async def ask_everywhere(self) -> None:
+        """Every API process, and each after every other."""
+        for name in [*self._feeds] * 2:
+            await self._ask_through(name)
+
+    async def _ask_through(self, name: str) -> None:
+        async with self._turn:
+            if name in self._feeds and name in self._world.hosts:
+                asking = self._world.hosts[name].spawn(self._ask(self._feeds[name]))
                 await asyncio.wait([asking], timeout=PATIENCE_S)
                 asking.cancel()
 
@@ -59,6 +69,10 @@ def _steps_back(old: Result, old_windows: list[Window], new: Result, windows: li
         yield f"its version fell from {old.version} to {new.version}"
     if old.end_frame not in (None, new.end_frame) or old.first_frame != new.first_frame:
         yield "a boundary moved"
+    if old.state == "final" and old.edge.hit_rate and new.edge.hit_rate is None:
+        yield "its final hit rate was erased"
+    if old.state == "final" and old.verdict.against is not None and new.verdict.against is None:
+        yield "its final verdict was erased"
     by_second = {window.second: window for window in windows}
     for before in old_windows:
         if (after := by_second.get(before.second)) is None:

@@ -39,6 +39,7 @@ from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
 from beamloop.sim.seeded.machines import MACHINES_FROM, MachineDeaths, with_shared_machines
+from beamloop.sim.seeded.old_epochs import OLD_EPOCH_SEEDS, OldEpochFaults, small_bounds
 from beamloop.sim.seeded.outages import Outages
 from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
@@ -61,13 +62,16 @@ _SAVED = np.dtype(
 
 def run_seed(seed: int, focus: Focus | None = None) -> tuple[Report, Record]:
     """A bug that ends a node raises here."""
-    return _Run(seed, focus or Focus()).report()
+    with small_bounds(seed):
+        return _Run(seed, focus or Focus()).report()
 
 
-def _draw_cluster(random: Random) -> Cluster:
+def _draw_cluster(random: Random, seed: int) -> Cluster:
     counts: dict[Role, int] = {"store": 1, "edge": random.choice((2, 3, 3, 4)), "api": 2, "worker": 2}
     counts |= {role: random.choice((1, 2, 2)) for role in ("agent", "ledger", "broker")}
     counts["archive"] = random.choice((0, 2))
+    if seed in OLD_EPOCH_SEEDS and seed % 4:  # With fewer, no ledger leads while two are silent.
+        counts["edge"] = 4
     racks = random.random() < 0.3
     nodes = tuple(
         Node(f"{role}{n}", role, f"{role}{n}:1", rack=str(n % 2) if racks else None, slots=4, threads=1)
@@ -109,7 +113,7 @@ class _WatchedFile(VirtualFile):
 class _Run:
     def __init__(self, seed: int, focus: Focus) -> None:
         self._world = world = World(seed)
-        self._cluster = cluster = with_shared_machines(_draw_cluster(world.random), seed)
+        self._cluster = cluster = with_shared_machines(_draw_cluster(world.random, seed), seed)
         world.data = cluster.experiment_path
         self._traffic = scenario.Traffic(
             lane_weights=tuple(world.random.uniform(0.1, 1) for _ in cluster.nodes("edge")),
@@ -146,6 +150,7 @@ class _Run:
         self._gateway = GatewayFaults(world, cluster, self._detector, self._faults)
         self._machines = MachineDeaths(world, cluster, self._detector, self._faults)
         self._upgrades = Upgrades(world, cluster, self._faults)
+        self._old_epochs = OldEpochFaults(world, cluster, self._detector, self._faults, self._historian)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -251,6 +256,12 @@ class _Run:
         except TimeoutError:
             self._stuck.append("a command was never decided")
         await self._within(RECOVERY_S, "results stayed stale", self._fresh)
+        if not self._stuck:
+            await self._old_epochs.alone(
+                partial(
+                    self._within, RECOVERY_S, "results stayed stale after a fault of old epochs", self._fresh
+                )
+            )
         if not self._stuck:
             await self._gateway.alone()
             await self._blindness.alone(self._fresh)
