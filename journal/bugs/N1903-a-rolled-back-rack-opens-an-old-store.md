@@ -1,6 +1,6 @@
 # N1903: a rolled-back rack opens an old store
 
-**State.** Fixed.
+**State.** Open. Most of it is fixed.
 
 **Found by.** A model that read the fix of N1900. Another ran its script on real processes.
 
@@ -24,5 +24,7 @@ On real processes, the rolled-back rack waited for the paused node, and every ep
 A larger rack had that cost already. Each time that such a node falls silent or comes back, the agent saves one or two more entries in the witness.
 
 **What is left.** A rollback to a moment when the other rack was dead, while that rack is silent again, leaves the same disks and answers as a plain restart.
+Only a third keeper of watermarks can tell them apart, as for [N632](N632-returning-rack-commits-nothing.md). That was not tried. The expected failure is
+`control/rolled_back_machine::a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing`.
 
 **Rank.** 1

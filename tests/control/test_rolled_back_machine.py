@@ -10,7 +10,7 @@ from tests.control.bench import Bench
 from tests.control.stores import patiently
 
 
-def roll_back(racks, old_edges, paused, restarted=(), seed=0):
+def roll_back(racks, old_edges, paused, restarted=(), seed=0, dead_then=()):
     bench = Bench(seed, agents=1, edges=len(racks))
     rack_of = {f"edge{n}": rack for n, rack in enumerate(racks)}
     nodes = (replace(it, rack=rack_of.get(it.name, it.rack)) for it in bench.cluster.node)
@@ -21,8 +21,13 @@ def roll_back(racks, old_edges, paused, restarted=(), seed=0):
             world.kill(f"edge{n}")
             await asyncio.sleep(0.1)
             world.start(f"edge{n}")
-        await asyncio.sleep(1)
+        for n in dead_then:
+            world.kill(f"edge{n}")
+        await asyncio.sleep(4 if dead_then else 1)
         old = {name: world.disks[name].snapshot() for name in ("store0", *(f"edge{n}" for n in old_edges))}
+        for n in dead_then:
+            world.start(f"edge{n}")
+            await asyncio.sleep(2)
         await bench.change(set={"jet_um": 1.0})
         world.kill("agent0")
         shown = list(bench.map.epochs)
@@ -62,3 +67,8 @@ def test_one_node_of_the_second_rack_shows_that_the_store_is_old(old, paused):
 @pytest.mark.parametrize(("racks", "old", "paused"), [("aab", [0, 1], [2]), ("baaa", [1, 2, 3], [0])])
 def test_one_rack_cannot_confirm_that_the_store_is_current_while_the_only_other_is_silent(racks, old, paused):
     roll_back(racks, old, paused)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a restart beside a dead rack.")
+def test_a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing():
+    roll_back("aabb", [0, 1], [2, 3], dead_then=[2, 3])

@@ -97,6 +97,19 @@ def test_the_current_result_does_not_wait_for_the_whole_history():
     hutch.run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says what was published.")
+def test_the_current_result_does_not_wait_for_the_history_though_the_log_has_no_copy_yet(monkeypatch):
+    """As just after an upgrade from 0.6.0, which kept its copies elsewhere."""
+    hutch = Hutch(ledgers=1)
+    stop_copying(monkeypatch)
+
+    async def story():
+        await run_epochs(hutch, 10, 4, 4)
+        assert await lose_store_and_ledger(hutch) < 3
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("piece_bytes", [1000, 1 << 18])
 def test_old_results_never_change_while_the_history_is_read(monkeypatch, piece_bytes):
     monkeypatch.setattr("beamloop.ledger.leading.result_saver.RECORD_BYTES", piece_bytes)

@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.epoch_map import map_writes
 from beamloop.model.epochs import Epoch
+from tests.ledger import hutch as hutch_module
 from tests.ledger.hutch import Hutch, frame_records
 
 
@@ -23,6 +25,32 @@ def test_a_ledger_that_does_not_hear_a_holder_calls_no_saved_frame_missing(edges
             await asyncio.sleep(0.1)
             assert not any(it.edge.missing for it in hutch.seen.results.values())
         hutch.world.heal()
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_saved_frames_that_the_map_reaches_late_are_not_called_missing_while_they_wait_their_turn(
+    monkeypatch,
+):
+    """As after an outage of the agent, whose successor first reads the counter and then charts many epochs."""
+    hutch, held = Hutch(ledgers=1), []
+
+    def while_held(epochs, mark):
+        return map_writes(held[0], replace(mark, frame=held[1])) if held else map_writes(epochs, mark)
+
+    monkeypatch.setattr(hutch_module, "map_writes", while_held)
+
+    async def story():
+        await asyncio.sleep(1)
+        held.extend([[*hutch.epochs], hutch.captured])
+        for _ in range(40):
+            await asyncio.sleep(0.15)
+            hutch.change()
+        held.clear()
+        for _ in range(300):
+            await asyncio.sleep(0.01)
+            assert not any(it.edge.missing for it in hutch.seen.results.values())
         await hutch.finish()
 
     hutch.run(story)

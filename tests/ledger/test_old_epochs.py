@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import traceback
 from contextlib import closing
 
 import numpy as np
@@ -27,6 +28,7 @@ from beamloop.ledger.queries import old_epochs
 from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
 from beamloop.ledger.recovery import catch_up, checkpointer
 from beamloop.model.results import STALE_AFTER_S
+from beamloop.net.database import Database
 from tests.ledger.hutch import Hutch, is_hit, outcome_records
 from tests.ledger.test_failover import health
 from tests.ledger.test_spare_time import work_for
@@ -368,5 +370,26 @@ def test_two_viewers_who_ask_for_the_same_epochs_while_the_cache_is_full_both_ge
         monkeypatch.setattr(api_cache, "MAX_KEPT_BYTES", sum(map(feed.old.kept.size_bytes, newer)))
         for found in *await asyncio.gather(feed.some([0, 1]), feed.some([0, 1])), await feed.some([0, 1]):
             assert dict(found) == {number: hutch.seen.results[number] for number in (0, 1)}
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Old epochs are read on the caller's thread.")
+def test_a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop(monkeypatch):
+    hutch, on_the_loop, read = Hutch(ledgers=1), [], Database.read
+
+    def noting(database, table, key):
+        if not any(frame.name == "offload" for frame in traceback.extract_stack()):
+            on_the_loop.append(table)
+        return read(database, table, key)
+
+    async def story():
+        await grow_old(hutch)
+        hutch.world.kill("ledger0")
+        hutch.world.start("ledger0")
+        await asyncio.sleep(3)
+        monkeypatch.setattr(Database, "read", noting)
+        await hutch.ask(FrameQuery(1, 17), FrameAnswer)
+        assert not on_the_loop
 
     hutch.run(story)

@@ -52,6 +52,7 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
 from beamloop.model.tags import Tagging
 from beamloop.net.calls import Router
 from beamloop.net.centre_reports import CentreReports
+from beamloop.net.database import CheckpointDamaged
 from beamloop.net.epoch_store import EpochStore
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -66,6 +67,8 @@ log = logging.getLogger(__name__)
 
 LEASE = "ledger"
 MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with the number of epochs.
+# An error that has ended so many starts, over half a minute or more, does not pass. Then the checkpoint goes.
+MOST_FAILURES, FAILURES_COUNT_FOR_S, START_AGAIN_AFTER_S = 16, 600.0, 2.0
 FOLD_EVERY_S = 0.05  # A fold costs about the same for few rows as for many.
 FOLDING_SHARE, LONGEST_FOLD_EVERY_S = 0.15, 0.1  # So slow folds come less often, down to this period.
 TIMER_S = 0.002  # How early a timer may fire.
@@ -91,7 +94,7 @@ async def run(
     # Stand-ins for the files or the indexer come with made-up peaks, on which there is nothing to advise.
     advises = not (geometry or cell or engine)
     await host.offload(_warm_up, cluster.detector)
-    high_water, is_damaged = PublishedHighWater(), False
+    high_water, is_damaged, failed_at = PublishedHighWater(), False, list[float]()
     lending = CheckpointTransfer(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
         closing(open_store(host, cluster)) as store,
@@ -109,8 +112,19 @@ async def run(
                 except* Overtaken:
                     is_damaged = False
                 except* Corrupt as errors:
-                    log.error("starting again without the checkpoint: %r", errors.exceptions)
-                    is_damaged = True
+                    failed_at = [
+                        at for at in (*failed_at, host.now()) if at > host.now() - FAILURES_COUNT_FOR_S
+                    ]
+                    is_damaged = bool(errors.subgroup(CheckpointDamaged)) or len(failed_at) > MOST_FAILURES
+                    log.error(
+                        "starting again %s the checkpoint: %r",
+                        "without" if is_damaged else "from",
+                        errors.exceptions,
+                    )
+            if is_damaged:
+                failed_at = []
+            elif len(failed_at) > 1:
+                await asyncio.sleep(START_AGAIN_AFTER_S)
 
 
 def _conflicts(epoch_entries: EpochEntries) -> int:

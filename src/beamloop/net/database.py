@@ -1,9 +1,11 @@
 """Rows of bytes in an SQLite file, each under a table's name and a number, compressed and with a checksum.
 
-The file only holds what can be worked out again. So damage raises `Corrupt`, and is never repaired.
+The file only holds what can be worked out again. So damage raises `CheckpointDamaged`, and is never repaired. A read
+that fails for another reason raises a plain `Corrupt`, and the file may be opened again.
 One thread may read while another writes. A read sees whole commits.
 """
 
+import errno
 import sqlite3
 import threading
 from collections.abc import Generator, Iterable, Iterator
@@ -19,7 +21,18 @@ from beamloop.net.wire import Buffer
 Row = tuple[str, int, bytes]  # A table, a key, and a value as `sealed` gives it.
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS rows (name TEXT, key INTEGER, value BLOB, PRIMARY KEY (name, key))"
-_NOT_DAMAGE = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY
+_NOT_DAMAGE = {
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_PROTOCOL,
+}
+
+
+class CheckpointDamaged(Corrupt):
+    """The file is proven to be of no use: it is damaged, or of another release or another past."""
 
 
 def sealed(table: str, key: int, value: Buffer) -> Row:
@@ -38,7 +51,7 @@ def _checksum(table: str, key: int, packed: bytes) -> bytes:
 class Database:
     def __init__(self, disk: Disk, name: str) -> None:
         self.name = name
-        self.damage = ""  # What a read has found. Every later commit raises it.
+        self.fault: Corrupt | None = None  # Of a read. Every later commit raises it.
         self._disk = disk
         self._reader: sqlite3.Connection | None = None
         self._writer: sqlite3.Connection | None = None
@@ -46,15 +59,20 @@ class Database:
         self._closed = False
 
     def exists(self) -> bool:
-        """Whether anything was ever committed."""
-        with self._reading, self._errors(reading=True):
+        """Whether anything was ever committed. An `OSError` says that the disk has failed."""
+        try:
             if self._closed or (self._reader is None and self.name not in self._disk.sizes()):
                 return False
+        except OSError as error:
+            if error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+                raise
+            raise Corrupt(f"{self.name} cannot be looked for: {error}") from None
+        with self._read():
             return bool(self._connected().execute("SELECT name FROM sqlite_master").fetchall())
 
     def read(self, table: str, key: int) -> bytes:
         """A row that is known to have been committed."""
-        with self._reading, self._errors(reading=True):
+        with self._read():
             query = "SELECT value FROM rows WHERE name = ? AND key = ?"
             found = self._connected().execute(query, (table, key)).fetchall()
         value = found[0][0] if found else None
@@ -84,8 +102,8 @@ class Database:
             self._writer = None
 
     def all_rows(self, portion_bytes: int) -> Generator[list[Row], None, None]:
-        """Every row of one commit, in portions."""
-        with self._errors(reading=True), closing(self._disk.database(self.name)) as connection:
+        """Every row of one commit, in portions. An `OSError` from it concerns no other reader."""
+        with self._errors(), closing(self._disk.database(self.name)) as connection:
             portion, size_bytes = [], 0
             for row in connection.execute("SELECT name, key, value FROM rows"):
                 if tuple(map(type, row)) != (str, int, bytes):
@@ -99,7 +117,7 @@ class Database:
     def erase(self) -> None:
         """If the file cannot be removed, it counts as empty, and every write fails."""
         self._disconnect()
-        self.damage = ""
+        self.fault = None
         try:
             for suffix in ("-wal", "-shm", ""):
                 self._disk.remove(self.name + suffix)
@@ -123,10 +141,10 @@ class Database:
 
     @contextmanager
     def _transaction(self) -> Iterator[sqlite3.Connection]:
-        if self.damage:
-            raise Corrupt(self.damage)
+        if self.fault:
+            raise self.fault
         try:
-            with self._writing, self._errors(reading=False):
+            with self._writing, self._errors():
                 if self._closed:
                     raise OSError(f"{self.name} cannot be written")
                 self._writer = writer = self._writer or self._disk.database(self.name)
@@ -139,15 +157,24 @@ class Database:
             raise
 
     @contextmanager
-    def _errors(self, *, reading: bool) -> Iterator[None]:
-        """A write may fail for lack of room, and be tried again. A row that cannot be read is lost."""
+    def _read(self) -> Iterator[None]:
+        try:
+            with self._reading, self._errors():
+                yield
+        except OSError as error:
+            self.fault = self.fault or Corrupt(f"{self.name} cannot be read for now: {error}")
+            raise self.fault from None
+
+    @contextmanager
+    def _errors(self) -> Iterator[None]:
+        """Errors that may pass, such as a lack of room, memory or file descriptors, become an `OSError`."""
         try:
             yield
         except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
-            if not reading and getattr(error, "sqlite_errorcode", 0) & 0xFF in _NOT_DAMAGE:
+            if isinstance(error, MemoryError) or getattr(error, "sqlite_errorcode", 0) & 0xFF in _NOT_DAMAGE:
                 raise OSError(f"{self.name}: {error}") from None
             raise self._damaged(str(error)) from None
 
     def _damaged(self, reason: str) -> Corrupt:
-        self.damage = f"{self.name} is damaged: {reason}"
-        return Corrupt(self.damage)
+        self.fault = CheckpointDamaged(f"{self.name} is damaged: {reason}")
+        return self.fault

@@ -4,7 +4,7 @@ A mapping keeps its values in an SQLite file, behind a cache of fixed size. Sets
 and stay in memory. `EpochStore.save` commits all containers as they were at one instant.
 
 A value that is not in the cache is read on the caller's thread, in about 30 microseconds from the system's cache.
-Only old epochs are read so. Current results therefore never wait for the disk.
+Old epochs are read so, and the saved results of recent ones. A disk that hangs then holds up the whole process.
 """
 
 import operator
@@ -17,9 +17,8 @@ import numpy as np
 import xxhash
 from numpy.typing import DTypeLike
 
-from beamloop.errors import Corrupt
 from beamloop.model.records import Table
-from beamloop.net.database import Database, sealed
+from beamloop.net.database import CheckpointDamaged, Database, sealed
 from beamloop.net.host import Disk, Host
 from beamloop.net.wire import Buffer
 
@@ -147,7 +146,7 @@ class StoredMapping(MutableMapping[int, T]):
         try:
             value: T = self._decoder.decode(self._store.read(self._name, int(number)))
         except msgspec.DecodeError as error:
-            raise Corrupt(f"{self._name!r} was written by another release: {error}") from None
+            raise CheckpointDamaged(f"{self._name!r} was written by another release: {error}") from None
         self._remember(number, value)
         return value
 
@@ -285,7 +284,7 @@ class EpochStore:
 
     def _memory(self, name: str, row_bytes: int) -> _Bytes:
         if (memory := self._memories.setdefault(name, _Bytes(row_bytes))).row_bytes != row_bytes:
-            raise Corrupt(f"{name!r} was written by another release")
+            raise CheckpointDamaged(f"{name!r} was written by another release")
         return memory
 
     def read(self, table: str, key: int) -> bytes:
@@ -299,9 +298,9 @@ class EpochStore:
         try:
             header = msgspec.msgpack.decode(self.read(*_HEADER), type=_Header)
         except msgspec.DecodeError as error:
-            raise Corrupt(f"{FILE_NAME} was written by another release: {error}") from None
+            raise CheckpointDamaged(f"{FILE_NAME} was written by another release: {error}") from None
         if header.meaning != self.meaning:
-            raise Corrupt(f"{FILE_NAME} was made by another release, or with other settings")
+            raise CheckpointDamaged(f"{FILE_NAME} was made by another release, or with other settings")
         unsaved = {name: (memory.row_bytes, 0) for name, memory in self._memories.items()}
         for name, (row_bytes, size) in (unsaved | header.sizes).items():
             memory = self._memory(name, row_bytes)
@@ -341,8 +340,8 @@ class EpochStore:
 
     def require_sound(self) -> None:
         """Raises `Corrupt` if any read has failed. Whoever caught that may have left some work half done."""
-        if self._database and self._database.damage:
-            raise Corrupt(self._database.damage)
+        if self._database and self._database.fault:
+            raise self._database.fault
 
     def erase(self) -> None:
         """Remove the file. It blocks. If this store has been opened or used, go on with a new one."""

@@ -10,6 +10,7 @@ from beamloop.net.build import own_build
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.restarts import Restart, recent_restarts
+from beamloop.net.retries import retry_alarms
 from beamloop.net.trust.ranks import Trust
 from beamloop.net.wire import Message
 
@@ -64,7 +65,7 @@ class Health(Message, frozen=True):
 
 def with_process_news(health: Health) -> Health:
     """A role's health, with the build, restarts and alarms that belong to the whole process."""
-    alarms = (*health.alarms, *corruption_alarms())
+    alarms = (*health.alarms, *corruption_alarms(), *retry_alarms())
     return msgspec.structs.replace(
         health, alarms=alarms, restarts=recent_restarts(), build=own_build(), newest_format=NEWEST_FORMAT
     )

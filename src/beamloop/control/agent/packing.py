@@ -6,7 +6,6 @@ entry under its own key again, and is packed anew.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import suppress
 from itertools import groupby
 from typing import NoReturn
 
@@ -22,6 +21,7 @@ from beamloop.control.store import Store
 from beamloop.control.store.protocol import fits_one_commit
 from beamloop.errors import Refused, Unreachable
 from beamloop.net.members import Members
+from beamloop.net.retries import retried
 
 RECENT = 500  # So many epochs, and so many decisions, keep keys of their own.
 DECISIONS_A_PACKING = 100
@@ -46,16 +46,16 @@ class Packer:
         """No earlier build reads what is packed. If one began the experiment, the operator must raise the format."""
         while True:
             await asyncio.sleep(PACK_EVERY_S)
-            with suppress(Unreachable, Refused):
+            with retried("Packing old epochs and decisions in the control store", Unreachable, Refused):
                 if members.known.stored_format >= OLD_EPOCHS_FORMAT:
                     await self.pack()
                 elif self._head.first_format >= OLD_EPOCHS_FORMAT and self._needs_packing_soon():
                     await raise_format()
 
     async def pack(self) -> None:
-        """Pack all that is old. Raises `Unreachable` without the store."""
-        await self._pack_epochs()
+        """Pack all that is old. Raises `Unreachable` without the store, and `Refused` if a page is too large."""
         await self._pack_decisions()
+        await self._pack_epochs()
 
     def _needs_packing_soon(self) -> bool:
         return max(len(self._known.epochs), self._head.decisions) > RECENT // 2
@@ -63,7 +63,7 @@ class Packer:
     async def _pack_epochs(self) -> None:
         while writes := await self._known.packing_writes(self._store, RECENT):
             if not fits_one_commit(writes):
-                return
+                raise Refused("A page of epochs is too large for one commit.")
             await self._lease.commit(writes)
             self._known.apply(writes, None)
 

@@ -10,7 +10,6 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
-from beamloop.errors import Corrupt
 from beamloop.ledger.counting import kernels, plots
 from beamloop.ledger.counting.all_epochs import AllEpochs
 from beamloop.ledger.counting.batch_group import BatchGroup
@@ -36,6 +35,7 @@ from beamloop.model.records import (
     Table,
     outcome_version,
 )
+from beamloop.net.database import CheckpointDamaged
 from beamloop.net.epoch_store import EpochStore
 from beamloop.science.screening.screening import count_jet_unknown
 from beamloop.storage.batch import Lot
@@ -70,7 +70,7 @@ class EpochJoin:
         )
         self.waiting_bytes = 0
         self._unsaved_bytes = 0
-        self._frontier = Place(-1, 0)
+        self.frontier = Place(-1, 0)  # The map has reached the frames before this.
         self._arrived: dict[tuple[Kind, int], list[Lot]] = {}
         self._parcels: list[BatchGroup] = []
         self._expiry_records: list[
@@ -124,7 +124,7 @@ class EpochJoin:
 
     def take_reached(self, counted: BatchSet) -> BatchSet:
         """The batches that were set aside, and must be taken again because the map has reached them."""
-        reached = self.aside.take_reached(self._frontier)
+        reached = self.aside.take_reached(self.frontier)
         if self._gap_filled:
             reached.update(self.aside.take_passed(counted))
             self._gap_filled = False
@@ -184,7 +184,7 @@ class EpochJoin:
             newest = self.entries_by_epoch[-1]
             if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
                 newest.capture(watermark.frame - newest.epoch.first_frame)
-            self._frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
+            self.frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
             self.touch(newest.epoch.number)
 
     def expire(self, place: Place) -> None:
@@ -217,7 +217,7 @@ class EpochJoin:
 
     def by_epoch(self, run: int, frames: Table) -> dict[int, Table] | None:
         """These frames, by the epoch that holds them. None while the map has not reached them all."""
-        if len(frames) and Place(run, int(frames.max())) >= self._frontier:
+        if len(frames) and Place(run, int(frames.max())) >= self.frontier:
             return None
         entries_by_epoch = (self.locate(run, frame) for frame in frames.tolist())
         numbers = np.array(
@@ -253,7 +253,7 @@ class EpochJoin:
         ]
         for parcel in self._parcels:
             self._fold_parcel(parcel)
-        self._parcels = self.aside.make_room([it for it in self._parcels if len(it.waiting)], self._frontier)
+        self._parcels = self.aside.make_room([it for it in self._parcels if len(it.waiting)], self.frontier)
         self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
         self._unsaved_bytes = self.pages.unsaved_bytes
         touched, self._touched = sorted(self._touched), set()
@@ -273,7 +273,7 @@ class EpochJoin:
 
     def waits_for_pages(self) -> bool:
         """Whether, after `fold`, a row below the watermark is still waiting."""
-        return any(parcel.first < self._frontier for parcel in self._parcels)
+        return any(parcel.first < self.frontier for parcel in self._parcels)
 
     def locate(self, run: int, frame: int) -> EpochEntries | None:
         """The epoch that holds this frame for good."""
@@ -333,11 +333,11 @@ class EpochJoin:
         return int(np.searchsorted(frames, first))
 
     def _fold_parcel(self, parcel: BatchGroup) -> None:
-        if parcel.first >= self._frontier:
+        if parcel.first >= self.frontier:
             return
         frames = parcel.rows["frame"][parcel.waiting]
         left, start = [], 0
-        while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
+        while start < len(frames) and (parcel.run, frame := int(frames[start])) < self.frontier:
             if (epoch_entries := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
                 end = self._strays_end(parcel.run, frames, start)
                 self.aside.note_passed(parcel, parcel.waiting[start:end])
@@ -459,4 +459,4 @@ def _require_same(epoch_entries: EpochEntries, epoch: Epoch) -> None:
         open_end = max(known.first_frame + epoch_entries.captured, epoch.end_frame)
         same &= epoch.end_frame == (open_end if known.end_frame is None else known.end_frame)
     if not same:
-        raise Corrupt(f"epoch {epoch.number} is not the one that was counted")
+        raise CheckpointDamaged(f"epoch {epoch.number} is not the one that was counted")

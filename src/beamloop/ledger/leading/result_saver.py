@@ -8,7 +8,6 @@ give an earlier indexing version's figures. So a result is saved *before* it is 
 
 import asyncio
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from itertools import count, islice, takewhile
 from typing import NamedTuple, NoReturn
 
@@ -38,9 +37,10 @@ from beamloop.ledger.publishing.published_high_water import (
 from beamloop.ledger.publishing.result_log import Commit, Entries, ResultRecord
 from beamloop.ledger.recovery import catch_up
 from beamloop.ledger.upkeep.loss_rescan import of_kind
-from beamloop.model.records import Kind
+from beamloop.model.records import BatchId, Kind
 from beamloop.model.results import Result
 from beamloop.net.host import Host
+from beamloop.net.retries import retried
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.verdicts.ratios import STANDARDS
@@ -53,7 +53,7 @@ RESULTS_A_RECORD = 20  # Of those that wait to be shown.
 TRIM_EVERY_S, LEAST_EPOCHS = 1.0, 50  # Once so many old epochs are in the control store, they do not wait.
 RECORD_BYTES = 256 << 10
 EPOCHS_AT_ONCE = 20  # Comparing so many with the log takes about two milliseconds.
-COUNTED_WITHIN_S, LOOK_EVERY_S = 3.0, 0.005
+COUNTED_WITHIN_S, MOST_PATIENCE_S, LOOK_EVERY_S = 3.0, 60.0, 0.005
 
 
 class _Unsaved(NamedTuple):
@@ -73,6 +73,7 @@ class ResultSaver:
         self._log, self._reports = ledger_state.result_log, ledger_state.reports
         self._due: dict[int, Result] = {}  # By epoch.
         self._asked = asyncio.Event()
+        self._patience_s = COUNTED_WITHIN_S
         self._commit: Writes | None = None  # The latest of this tenure.
         self._covered = BatchSet()  # The frames and outcomes behind the latest copy.
 
@@ -129,7 +130,7 @@ class ResultSaver:
             while not self._due:
                 self._asked.clear()
                 await self._asked.wait()
-            with suppress(Unreachable, TimeoutError):
+            with retried("Saving results before they are shown as final", Unreachable):
                 async with turn:
                     await self._save_due(results := list(islice(self._due.values(), RESULTS_A_RECORD)))
                 for result in results:
@@ -155,7 +156,7 @@ class ResultSaver:
             may_trim = members.known.stored_format >= OLD_EPOCHS_FORMAT
             old_before = max(high_water.newest_epoch + 1 - result_log.RECENT_EPOCHS, 0) if may_trim else 0
             old = {n for n in map(epoch_of, high_water.values) if n < old_before and not is_due(n)}
-            with suppress(Unreachable, TimeoutError):
+            with retried("Copying the results into the log", Unreachable):
                 if self._host.now() >= all_due_at and (counted := self._uncopied()):
                     commit = await self._whole_commit()
                     await self._copy(turn, set(map(epoch_of, high_water.values)), old_before, commit)
@@ -226,10 +227,17 @@ class ResultSaver:
             record = ResultRecord(results, self._reports.counted(), windows, uncommitted=uncommitted)
             if windows is last:
                 record = replace(record, old_before=old_before, covers=covers)
-            batch = await self._edge_log.save(own_records(record))
-            async with asyncio.timeout(COUNTED_WITHIN_S):
-                while batch not in self._reports.accepted:
-                    await asyncio.sleep(LOOK_EVERY_S)
+            await self._read_back(await self._edge_log.save(own_records(record)))
+
+    async def _read_back(self, batch: BatchId) -> None:
+        """Each failure leaves a record in a log that is never trimmed, so it waits ever longer."""
+        give_up_at = self._host.now() + self._patience_s
+        while batch not in self._reports.accepted:
+            if self._host.now() > give_up_at:
+                self._patience_s = min(2 * self._patience_s, MOST_PATIENCE_S)
+                raise Unreachable("The edge nodes have taken the record, but do not give it back.")
+            await asyncio.sleep(LOOK_EVERY_S)
+        self._patience_s = COUNTED_WITHIN_S
 
 
 def _in_pieces(entries: Entries) -> Iterator[Entries]:

@@ -2,7 +2,8 @@
 takes grows with the shift.
 
 A checkpoint is one commit of the epoch store. It is only a cache of the edge logs. When it cannot be written, counting
-goes on in memory. When it cannot be read, `Corrupt` ends this ledger's state and the logs are read again.
+goes on in memory. When it cannot be read, `Corrupt` ends this ledger's state. Only if it is damaged are the logs
+read again.
 """
 
 import asyncio
@@ -14,7 +15,6 @@ from typing import NoReturn
 
 import msgspec
 
-from beamloop.errors import Corrupt
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.page_cache import (
     MAX_CLEAN_BYTES,
@@ -31,6 +31,7 @@ from beamloop.ledger.recovery.checkpoint_transfer import CheckpointTransfer
 from beamloop.model.records import BatchId, Table
 from beamloop.model.results import Result
 from beamloop.net.calls import Router
+from beamloop.net.database import CheckpointDamaged
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -257,5 +258,5 @@ async def _require_some_of(counted: BatchSet, edge_log: LogClient) -> None:
         if any(held.batches & counted for held in answers):
             return
         if 2 * len(answers) > len(holdings):
-            raise Corrupt("the edge nodes hold none of the records that it counted")
+            raise CheckpointDamaged("the edge nodes hold none of the records that it counted")
         await asyncio.sleep(LOOK_EVERY_S)

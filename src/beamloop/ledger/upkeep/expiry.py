@@ -22,6 +22,7 @@ from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.ledger.upkeep.single_copies import SingleCopies
 from beamloop.model.records import FRAME_KINDS
+from beamloop.net.retries import retried
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.copies import enough_answered
@@ -40,6 +41,8 @@ async def keep_expiring(
         await asyncio.sleep(LOOK_EVERY_S)
         if (place := ledger_state.past_resending()) is None:
             continue
+        # Nothing is known yet of the frames that the map has not reached, however old they are.
+        place = min(place, ledger_state.join.frontier)
         if not leaves_frames_missing(ledger_state.join, place):
             ledger_state.join.expire(place)
         if active() and expiry_record_due(ledger_state.join, place):
@@ -51,7 +54,7 @@ async def keep_expiring(
                 place = ledger_state.join.expired
             if not (expiry_record := expiry_record_due(ledger_state.join, place)):
                 continue
-            with suppress(Unreachable):
+            with retried("Recording which frames are missing", Unreachable):
                 await edge_log.save(expiry_record.records())
             await asyncio.sleep(EXPIRY_RECORD_EVERY_S - LOOK_EVERY_S)
 

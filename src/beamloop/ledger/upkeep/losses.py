@@ -11,7 +11,6 @@ Trimmed pixels that the archive has lost cost only themselves. The archive tells
 import asyncio
 import logging
 from collections.abc import Collection
-from contextlib import suppress
 from typing import NoReturn
 
 import numpy as np
@@ -22,6 +21,7 @@ from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.upkeep.loss_rescan import LossRescan, frames_lost, has_lost_frames, of_kind, stored_in
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import FRAME_KINDS, Kind, Status, Table
+from beamloop.net.retries import retried
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.protocol import Holdings
@@ -63,7 +63,7 @@ async def watch_for_losses(ledger_state: LedgerState, edge_log: LogClient, surve
         await _fail_superseded(ledger_state)
         unsurveyed = reports.lost - surveyed - reports.accepted
         back = away & on_edge
-        with suppress(BeamloopError):
+        with retried("Looking for other records of lost frames", BeamloopError):
             if of_kind(unsurveyed, *FRAME_KINDS):
                 await survey.find_duplicates(BatchSet())
             elif back:
@@ -80,7 +80,7 @@ async def watch_for_losses(ledger_state: LedgerState, edge_log: LogClient, surve
         if not said and without_pixels is None:  # Otherwise this ledger may have heard a later word.
             said = [held.pixels_lost_before for held in holdings if held and held.pixels_lost_before]
         if said:
-            with suppress(BeamloopError):
+            with retried("Marking the hits whose pixels are lost", BeamloopError):
                 if (gone := BatchSet.union(said) & counted) != without_pixels:
                     await survey.mark_lost_pixels(gone, on_edge)
                     without_pixels = gone
