@@ -1,6 +1,6 @@
 # N1252: a glimpse called a paused lane's frames fresh
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that fixed counting, with a tester's checker.
 
@@ -8,17 +8,16 @@
 
 **Cause.** Beyond the watermark, a frame was dated by its arrival.
 
-**Fix.** In part. The ledger learns how `time_s` stands to its own clock, and dates those frames by it. While there is a counter, it allows for the time
-that frames have waited. A frame that it cannot date is as old as the counter's last reading.
+**Fix.** Only the detector's counter dates a glimpse. While no watermark comes, each ledger reads the counter from its gateway, 20 times a second, with a request that changes nothing.
+A frame that no reading has counted yet is as old as the last one that was counted. `DetectorClock`, which guessed ages from the frames' timestamps, is deleted.
 
-**Attempt that fell short.** At first such a frame was still dated by its arrival, and a lane that was behind before the outage passed for prompt. In two
+**Attempts that fell short.** Up to 0.7.0, the ledger learnt how `time_s` stands to its own clock. At first a frame that this could not date was still dated by its arrival, and a lane that was behind before the outage passed for prompt. In two
 of ten storms on overloaded cores, glimpses were then 0.6 and 1.6 s too young. Either flaw would do that, but those logs are lost.
 
-**What is left.** A series that begins in the outage, in a lane that stays evenly behind. Its records are those of a series that began later.
+Even then, a series that began in the outage, in a lane that stayed evenly behind, looked like one that began later. Short series looked too old ([N1824](N1824-fresh-glimpses-of-short-series-are-called-old.md)).
 
-**Test.** `tests/ledger/test_glimpses.py`. These failed first: `test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_away`,
-`test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh` and `test_frames_of_a_lane_that_was_behind_before_the_outage_do_not_pass_for_fresh`.
-The evenly late series is an expected failure.
+**Test.** `tests/ledger/test_glimpses.py`, whose hutch now has a gateway. `test_a_series_that_is_evenly_late_from_its_start_does_not_pass_for_fresh` was an expected failure.
+The cases `history/glimpse_calls_old_frames_fresh` and `history/restarted_ledger_gives_no_glimpse` pass.
 
-**Cost.** In an outage, glimpses look too old, and the page hides them, for about a series' first 0.8 s. They do so throughout if `time_s` is no clock, steps
-back, or stands still while the detector pauses. Each batch costs one more search of the counter's readings, which was not measured.
+**Cost.** Ledgers must reach the counter's address. If they cannot, or the gateway is of 0.7.0, a glimpse in an outage is as old as the last watermark, and the page hides it.
+Ages are higher by the time between two readings.

@@ -1,6 +1,6 @@
 # N1824: fresh glimpses of short series are called old
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fix of N1252 on real processes.
 
@@ -8,10 +8,10 @@
 
 **Cause.** The fix of [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md). `DetectorClock` forgets its offset at each run, and until two samples agree, a frame is as old as the counter's last reading.
 
-**Fix.** None was tried. That of N1252 stays, since an age that is too low is worse than one that is too high.
+**Fix.** That class is deleted, and the ledger reads the counter from its gateway in an outage. See N1252.
 
-**Test.** The expected failure `ledger/glimpses::the_start_of_each_short_series_in_an_outage_is_fresh`.
+**Test.** `test_the_start_of_each_short_series_in_an_outage_is_fresh` in `tests/ledger/test_glimpses.py` was an expected failure.
 
-**Cost.** None.
+**Cost.** That of N1252. A series' glimpses are too old until it has its run, which takes half a second without an agent.
 
 **Rank.** 3

@@ -15,6 +15,7 @@ A frame usually arrives just before its watermark, so it was taken to be prompt,
 
 **Test.** `test_frames_that_a_gateway_counts_late_do_not_pass_for_fresh` in `tests/ledger/test_glimpses.py`. Before the fix, frames that were 4 s late had an age of 0.01 s.
 
-**What is left.** A gateway does not know of a backlog until it has read from it, as after its restart, or after the stream has stood still. Until its next reading reaches the ledger, a glimpse of those frames is too young.
+**What was left in 0.7.0.** A gateway does not know of a backlog until it has read from it, as after its restart, or after the stream has stood still. Until its next reading reaches the ledger, a glimpse of those frames was too young.
 We saw 2.1 s where 8.2 s was true, and once 0.6 s where 6.0 s was. That lasted about a second at most, except in an outage of the store.
-That is of one kind with the known issue of a series that is late from its start.
+Now a frame that no reading has counted is as old as the last one that was counted, and timestamps date nothing
+([N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md)). The test is `test_a_backlog_that_no_reading_has_counted_yet_does_not_pass_for_fresh`.

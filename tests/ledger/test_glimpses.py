@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.instrument import Series, serve_counter
 from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused
 from beamloop.ledger import node as ledger
@@ -15,7 +17,30 @@ from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.model.epochs import Watermark
 from beamloop.model.records import CRYSTAL
 from beamloop.net.calls import Caller, Router
-from tests.ledger.hutch import CELL, GEOMETRY, RATE_HZ, Hutch, frame_records, is_indexable
+from tests.ledger import hutch as plain
+from tests.ledger.hutch import CELL, GEOMETRY, RATE_HZ, frame_records, is_indexable
+
+
+class Hutch(plain.Hutch):
+    """With a gateway. Its counter has the frames that are `counted` by run, or else those of the hutch's beam."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.cluster = replace(self.cluster, instrument=InstrumentConfig("gateway:1", counter_lag_s=0.05))
+        self.counted = {}
+
+    def _start(self):
+        def read():
+            run, captured = max(({1: self.captured} | self.counted).items())
+            return [Series(str(run), 0, captured, run)]
+
+        async def gateway(host):
+            serve_counter(router := Router(), read, lambda *_: None, self.cluster.nodes("edge"))
+            async with host.listen("gateway:1", router):
+                await asyncio.Future()
+
+        super()._start()
+        self.world.start("gateway", gateway)
 
 
 class Engine:
@@ -211,7 +236,7 @@ def test_frames_that_waited_in_a_lane_do_not_pass_for_fresh_while_the_store_is_a
             await hutch.log.save(frame_records(np.arange(20) + 10**7))
         await asyncio.sleep(3)
         assert (await glimpse(hutch)).age_s < 0.3
-        hutch.beam_on = False
+        hutch.beam_on, hutch.counted = False, {1: hutch.captured + 40}
         await asyncio.sleep(3)
         await hutch.log.save(frame_records(np.arange(40) + hutch.captured))
         await asyncio.sleep(0.1)
@@ -226,7 +251,7 @@ def test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh():
     async def story():
         await asyncio.sleep(2)
         hutch.world.power_loss("store0")
-        hutch.beam_on = False
+        hutch.beam_on, hutch.counted = False, {2: 40}
         await asyncio.sleep(3)
         await hutch.log.save(frame_records(np.arange(40), run=2))
         await asyncio.sleep(0.1)
@@ -237,6 +262,7 @@ def test_a_series_that_has_waited_from_its_start_does_not_pass_for_fresh():
 
 async def send_a_second_of_the_next_series(hutch, run=2):
     for first in range(0, RATE_HZ, 20):
+        hutch.counted[run] = max(hutch.counted.get(run, 0), first + 20)
         hutch.host.spawn(hutch.log.save(frame_records(first + np.arange(20), run=run)))
         await asyncio.sleep(20 / RATE_HZ)
 
@@ -255,21 +281,21 @@ def test_a_prompt_series_that_begins_in_an_outage_is_soon_fresh(begins_s):
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a series that began later.")
 def test_a_series_that_is_evenly_late_from_its_start_does_not_pass_for_fresh():
     hutch = Hutch()
 
     async def story():
         hutch.world.power_loss("store0")
         hutch.beam_on = False
-        await asyncio.sleep(3)
+        for captured in range(20, 3 * RATE_HZ + 1, 20):
+            hutch.counted[2] = captured
+            await asyncio.sleep(20 / RATE_HZ)
         await send_a_second_of_the_next_series(hutch)
         assert (await glimpse(hutch)).age_s > 2.5
 
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each series' clock is learnt anew.")
 def test_the_start_of_each_short_series_in_an_outage_is_fresh():
     """About three seeds in eight pass by chance, so all of eight must."""
 
@@ -299,6 +325,24 @@ def test_frames_of_a_lane_that_was_behind_before_the_outage_do_not_pass_for_fres
         hutch.world.power_loss("store0")
         await asyncio.sleep(5)
         assert 1.5 <= (await glimpse(hutch)).age_s < 1.9
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("store_is_away", [False, True])
+def test_a_backlog_that_no_reading_has_counted_yet_does_not_pass_for_fresh(store_is_away):
+    """The gateway's stream has stood still, so its counter seemed to as well."""
+    hutch = Hutch()
+
+    async def story():
+        if store_is_away:
+            hutch.world.power_loss("store0")
+        await asyncio.sleep(2)
+        hutch.beam_on = False
+        await asyncio.sleep(6)
+        await hutch.log.save(frame_records(np.arange(40) + hutch.captured))
+        await asyncio.sleep(0.05)
+        assert (await glimpse(hutch)).age_s > 5.9
 
     hutch.run(story)
 

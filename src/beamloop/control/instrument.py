@@ -80,6 +80,10 @@ class ReadCounter(Message, frozen=True):
     committed_run: int | None = None  # The epoch map is stored up to this run.
 
 
+class PeekCounter(Message, frozen=True):
+    """Anybody may ask it, since it changes nothing. The answer is a `CounterReading` of the newest series alone."""
+
+
 class CounterReading(Message, frozen=True):
     series: tuple[Series, ...]  # Oldest first, empty before the first arming. All but the last have ended.
 
@@ -289,6 +293,9 @@ def serve_counter(
         listed = uncounted.added_to(rises.dated(read(), now))
         return CounterReading(window.over(listed, request.current, now, uncounted.runs))
 
+    async def answer_peek(_: PeekCounter, __: memoryview) -> CounterReading:
+        return CounterReading(tuple(read_unasked()[-1:]))
+
     async def assign_from(register: RunRegister, series: Series, listed: Sequence[Series]) -> None:
         run = await register.run_for(series, _highest_run(listed), highest_used_run)
         if any(it.id == series.id and it.run is None for it in read_unasked()):
@@ -326,6 +333,7 @@ def serve_counter(
         return Done()
 
     router.call(ReadCounter, answer_read)
+    router.call(PeekCounter, answer_peek)
     router.call(AssignRun, answer_assign)
     router.background.append(keep_assigning)
     answer_health(router, Health)  # A gateway with more to report replaces this afterwards.

@@ -16,7 +16,6 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import BACKLOG_EPOCHS_A_FOLD, Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
-from beamloop.ledger.ingest.backlog import Backlog
 from beamloop.ledger.ingest.copy_places import CopyPlaces
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
@@ -69,7 +68,6 @@ class LedgerState:
         self.on_take: Callable[[Lot], None] | None = None
         self.listeners: list[Callable[[Lot], None]] = []  # Each is told of every counted lot.
         self.on_fold: Callable[[], None] | None = None
-        self.backlog = Backlog(host, self.following)
         self.folded_at = host.now()
         self.fold_took_s = 0.0
         self.batches_taken = 0
@@ -121,7 +119,6 @@ class LedgerState:
             raise
 
     def _fold(self) -> None:
-        self.backlog.saved_after()
         self.folded_at = self._host.now()
         if self.on_fold:
             self.on_fold()

@@ -240,6 +240,7 @@ class Ledger:
             await self._commissioned.restore()
             await self._keeper.restore(self._edge_log)
             edges = list(ledger_state.following.nodes.values())
+            tasks.create_task(self._features.glimpses.run())
             glimpsing = tasks.create_task(self._features.glimpses.follow_meanwhile(edges, self._edge_log))
             await self._history.plan(self._store)
             glimpsing.cancel()

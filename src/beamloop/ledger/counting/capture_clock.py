@@ -34,18 +34,25 @@ class CaptureClock:
     def hear(self, mark: Watermark, now: float) -> None:
         if mark.beat == self._beat:
             return
-        self._beat, place = mark.beat, Place(mark.run, mark.captured)
-        sent_after = self.bound.computed_after_s(mark.beat)
+        self._beat, sent_after = mark.beat, self.bound.computed_after_s(mark.beat)
+        as_of = -math.inf if sent_after is None else sent_after - mark.lag_s
+        self.note(Place(mark.run, mark.captured), as_of, now, mark.late_below, mark.late_s)
+
+    @property
+    def newest(self) -> Place:
+        """The highest reading."""
+        return self._places[-1] if self._places else Place(-1, 0)
+
+    def note(self, place: Place, as_of: float, now: float, late_below: int, late_s: float) -> None:
+        """A reading, which the counter had not passed at `as_of`. For the last two, see `Series`."""
         if not self._places or place > self._places[-1]:
-            if self._places and mark.late_below and self._places[-1] < (mark.run, mark.late_below):
+            if self._places and late_below and self._places[-1] < (place.run, late_below):
                 # The readings before missed these frames.
-                captured_after = -math.inf if sent_after is None else sent_after - mark.lag_s - mark.late_s
-                self._not_passed_at[-1] = min(self._not_passed_at[-1], captured_after)
+                self._not_passed_at[-1] = min(self._not_passed_at[-1], as_of - late_s)
             self._places.append(place)
             self._not_passed_at.append(self._not_passed_at[-1] if self._not_passed_at else -math.inf)
             self._heard_at.append(now)
-        if sent_after is not None:
-            self._not_passed_at[-1] = max(self._not_passed_at[-1], sent_after - mark.lag_s)
+        self._not_passed_at[-1] = max(self._not_passed_at[-1], as_of)
         if len(self._places) > MAX_READINGS:
             for column in (self._places, self._not_passed_at, self._heard_at):
                 del column[: MAX_READINGS // 2]

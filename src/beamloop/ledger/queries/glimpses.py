@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
 from itertools import groupby
 from operator import itemgetter
+from typing import NoReturn
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,11 +18,11 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.steering import AskSetting, PresentSetting
 from beamloop.errors import Refused, Unreachable
-from beamloop.ledger.ingest.backlog import Backlog
+from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.ledger.ledger_state import PLAUSIBLE_AHEAD_S, UNKNOWN_AGE_S, LedgerState
-from beamloop.ledger.queries.detector_clock import DetectorClock
+from beamloop.ledger.queries.counter_watch import CounterWatch
 from beamloop.ledger.queries.messages import GlimpseAnswer, GlimpseQuery
 from beamloop.ledger.queries.spare_time import SpareTime
 from beamloop.model.entries import Mark
@@ -61,9 +62,9 @@ class Glimpses:
         self._host, self._ledger_state, self._index = host, ledger_state, index
         self._agents = [node.address for node in cluster.nodes("agent")]
         self._kept_s = SPAN_S + cluster.instrument.readback_lag_s  # Younger frames have no epoch yet.
-        self._arrived: deque[tuple[float, Lot, float]] = deque()  # With when it arrived, and was saved.
-        self._backlog = ledger_state.backlog
-        self._detector_clock = DetectorClock()
+        self._arrived: deque[tuple[float, Lot]] = deque()  # With when it arrived.
+        self._following = ledger_state.following
+        self._counter = CounterWatch(host, cluster.instrument, ledger_state.map)
         self._rows = 0  # In those.
         self._turn = asyncio.Lock()
         self._latest: tuple[Glimpse, float] | None = None  # With the time at which its age held.
@@ -71,28 +72,23 @@ class Glimpses:
     def register(self, viewers: SpareTime) -> None:
         viewers.call(GlimpseQuery, self._answer)
 
+    async def run(self) -> NoReturn:
+        await self._counter.run()
+
     async def follow_meanwhile(self, edges: Sequence[Node], edge_log: LogClient) -> None:
         """Follow the new batches while a starting ledger waits for the store. Runs until cancelled."""
         await asyncio.sleep(MAP_CURRENT_S)
         stored = BatchSet.union(it.batches for it in (await edge_log.holdings()).values() if it)
-        self._backlog = backlog = Backlog(
-            self._host, LogFollower(self._host, edges, TwoCopyQuorum(stored), self.note, lambda: False)
-        )
+        self._following = LogFollower(self._host, edges, TwoCopyQuorum(stored), self.note, lambda: False)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(backlog.following.run())
-                while True:
-                    backlog.saved_after()
-                    await asyncio.sleep(AGENT_WITHIN_S)
+            await self._following.run()
         finally:
-            self._backlog = self._ledger_state.backlog
+            self._following = self._ledger_state.following
 
     def note(self, lot: Lot) -> None:
         if lot.records.kind not in FRAME_KINDS or not len(lot.records.rows):
             return
-        self._arrived.append((now := self._host.now(), lot, self._backlog.saved_after()))
-        last = lot.records.run, int(lot.records.rows["frame"][-1])
-        self._detector_clock.note(lot.records, now, self._waited_s(*last), is_counted=self._map_is_current())
+        self._arrived.append((now := self._host.now(), lot))
         self._rows += len(lot.records.rows)
         most_rows = MAX_KEPT_S * self._ledger_state.join.grid.rate_hz
         while len(self._arrived) > 1 and (self._arrived[0][0] < now - self._kept_s or self._rows > most_rows):
@@ -100,7 +96,7 @@ class Glimpses:
 
     def last_second(self) -> list[Lot]:
         """The lots of frames that arrived in the last second in which any did, and in the readback's lag before it."""
-        return [lot for _, lot, _ in self._arrived]
+        return [lot for _, lot in self._arrived]
 
     async def _answer(self, _: GlimpseQuery, __: memoryview) -> GlimpseAnswer:
         async with self._turn:
@@ -111,11 +107,11 @@ class Glimpses:
 
     async def _glimpse(self) -> Glimpse:
         epoch = await self._present_epoch()
-        if not self._backlog.following.caught_up():
+        if not self._following.caught_up():
             raise Refused("It has not read all that the edge nodes hold.")
         if not self._arrived:
             return _NO_FRAMES
-        times, lots = zip(*((at, lot.records) for _, lot, at in self._arrived), strict=True)
+        lots = [lot.records for _, lot in self._arrived]
         rate_hz = (epoch and epoch.rate_hz) or self._ledger_state.join.grid.rate_hz
         frames = _newest(self._without_strays(_distinct_frames(lots), rate_hz), math.ceil(SPAN_S * rate_hz))
         if not len(frames):
@@ -135,8 +131,7 @@ class Glimpses:
         yield_ = (
             (hit_rate or 0.0) * sum(lattices) / len(lattices) if lattices else None if hit_rate else hit_rate
         )
-        run, frame, lot, row = frames[["run", "frame", "lot", "row"]][-1].item()
-        age_s = self._age_s(run, frame, float(lots[lot].rows["time_s"][row]), times[lot])
+        age_s = self._age_s(*frames[["run", "frame"]][-1].item())
         return Glimpse(len(frames), hit_rate, yield_, len(lattices), age_s)
 
     def _without_strays(self, frames: Table, rate_hz: float) -> Table:
@@ -167,26 +162,18 @@ class Glimpses:
             crystals += [hit for hit, its in zip(hits, marks, strict=True) if its & Mark.HIT.value]
         return crystals
 
-    def _age_s(self, run: int, frame: int, time_s: float, saved_at: float) -> float:
-        """By the counter. Beyond it, a frame is as old as its last reading unless the timestamp shows otherwise."""
-        now, age_s = self._host.now(), self._most_age_s(run, frame)
-        if not self._is_counted(run, frame):
-            age_s = max(now - saved_at, min(self._detector_clock.age_s(run, time_s, now), age_s))
-        return min(age_s, UNKNOWN_AGE_S)
+    def _age_s(self, run: int, frame: int) -> float:
+        """By the counter alone.
 
-    def _waited_s(self, run: int, frame: int) -> float:
-        """For a frame that has just arrived. One that is not counted yet may be as late as the counter is."""
-        if self._is_counted(run, frame):
-            return self._most_age_s(run, frame)
-        mark = self._ledger_state.map.watermark
-        return mark.lag_s if mark and self._map_is_current() else 0.0
-
-    def _most_age_s(self, run: int, frame: int) -> float:
-        return self._ledger_state.clock.age_s(run, frame + 1, self._host.now())
-
-    def _is_counted(self, run: int, frame: int) -> bool:
-        mark = self._ledger_state.map.watermark
-        return mark is not None and (run, frame) < (mark.run, mark.captured)
+        A frame that no reading has counted yet may be from a backlog of which the gateway did not know. So it is taken
+        to be as old as the last one that was counted.
+        """
+        clocks, end, now = (
+            (self._ledger_state.clock, self._counter.clock),
+            Place(run, frame + 1),
+            self._host.now(),
+        )
+        return min(UNKNOWN_AGE_S, *(clock.age_s(*min(end, clock.newest), now) for clock in clocks))
 
     def _map_is_current(self) -> bool:
         return self._host.now() <= (self._ledger_state.map.heard_at or -math.inf) + MAP_CURRENT_S
