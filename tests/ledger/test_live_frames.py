@@ -42,6 +42,12 @@ def test_each_reason_for_no_hits_has_its_own_words(state, columns):
     assert diagnose(rows[~(rows["monitor"] <= 0)], rows, 12, 0.05, sees_ring=True)[0] == state
 
 
+def test_a_negative_monitor_is_not_said_to_read_zero():
+    rows = frame_records(np.arange(100)).rows
+    rows["monitor"] = -3.2
+    assert diagnose(rows[:0], rows, 12, 0.05, sees_ring=True)[1].startswith("The monitor is negative")
+
+
 def test_a_ring_beyond_the_detector_is_no_missed_jet():
     rows = frame_records(np.arange(100), hit=False).rows
     rows["flags"] = NO_RING

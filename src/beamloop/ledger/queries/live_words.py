@@ -21,6 +21,11 @@ def diagnose(
     """
     lit = newest[~(newest["monitor"] <= 0)]
     if len(lit) <= (1 - MOST) * len(newest):
+        if np.mean(newest["monitor"] < 0) > MOST:
+            return "no_beam", (
+                "The monitor is negative, which counts as no beam, so there is no hit rate. If its pulses are "
+                "negative, turn its sign in the source."
+            )
         return "no_beam", "No beam: the monitor reads zero. The shutter is closed, or the source is down."
     if not (lit["n_found"] >= min_peaks).any() and (fault := _fault(lit, sees_ring and has_jet)):
         return fault
