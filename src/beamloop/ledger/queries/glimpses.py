@@ -168,11 +168,8 @@ class Glimpses:
         A frame that no reading has counted yet may be from a backlog of which the gateway did not know. So it is taken
         to be as old as the last one that was counted.
         """
-        clocks, end, now = (
-            (self._ledger_state.clock, self._counter.clock),
-            Place(run, frame + 1),
-            self._host.now(),
-        )
+        end, now = Place(run, frame + 1), self._host.now()
+        clocks = self._ledger_state.clock, self._counter.clock
         return min(UNKNOWN_AGE_S, *(clock.age_s(*min(end, clock.newest), now) for clock in clocks))
 
     def _map_is_current(self) -> bool:

@@ -71,9 +71,11 @@ class HeldResults:
 
     def released(self) -> set[int]:
         """The epochs that were held for records which have since come, or are known to be lost."""
+        recent = self._join.entries_by_epoch.recent  # The entries of other epochs must not stay in memory.
+        self._shortfalls = {number: it for number, it in self._shortfalls.items() if number in recent}
         if not self._short or self._reports.owed():
             return set()
-        released, self._short, self._shortfalls = self._short, set(), {}
+        released, self._short = self._short, set()
         return released
 
     def lacks_frames_of(self, number: int) -> bool:
