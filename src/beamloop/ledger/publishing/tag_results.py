@@ -14,6 +14,8 @@ def counted(epoch_entries: EpochEntries, figures: Sequence[TagResult]) -> tuple[
     epoch, known = epoch_entries.epoch, {tag.name: tag for tag in figures}
     labels = epoch.tagging.labels
     captured = epoch.tagging.captured(epoch.first_frame, epoch.first_frame + epoch_entries.captured)
+    if epoch.tagging.may_lack and epoch_entries.tags.totals[-1, 0]:
+        captured = None
     return tuple(
         replace(
             known.get(name) or TagResult(name),
@@ -91,7 +93,12 @@ def tags_above(result: Result, old: Result | None) -> Result:
 def tag_warnings(epoch_entries: EpochEntries) -> tuple[str, ...]:
     tagging = epoch_entries.epoch.tagging
     included = dict(zip(tagging.labels, epoch_entries.tags.totals[:, 0].tolist(), strict=True))
-    if untagged := included.get(UNTAGGED):
+    if (untagged := included.get(UNTAGGED)) and tagging.may_lack:
+        return (
+            f"tags: {untagged:,} frames count as {UNTAGGED}, since their gateway could not tell where they lie in the "
+            "pattern. Check that all gateways are up, and begin a new acquisition.",
+        )
+    if untagged:
         return (
             f"tags: {untagged:,} frames came with no tag, or with another than 0 to {len(tagging.names) - 1}. They "
             f"count as {UNTAGGED}. Check the sender, and `names` under [tags].",
