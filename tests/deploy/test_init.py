@@ -3,6 +3,8 @@ import shlex
 from fnmatch import fnmatch
 from itertools import pairwise
 
+import h5py
+import numpy as np
 import pytest
 
 from beamloop.cli.main import main
@@ -117,3 +119,20 @@ def test_the_copy_commands_give_a_machine_only_the_credentials_that_it_needs(
         )
 
     assert {path.name for path in (tmp_path / "credentials").iterdir() if is_copied(path.name)} == needs
+
+
+@pytest.mark.parametrize("name", ["bad.h5", "masks/bad.h5"])
+def test_the_mask_file_of_a_geometry_is_copied_with_it(tmp_path, name):
+    (mask := tmp_path / name).parent.mkdir(exist_ok=True)
+    with h5py.File(mask, "w") as file:
+        file["m"] = np.zeros((64, 64), "u2")
+    lines = f"mask_file = {name}\nmask = /m\nmask_good = 0x0\nmask_bad = 0xffff\n"
+    (tmp_path / "d.geom").write_text(lines + tiled_geometry((64, 64), 0.2, 100.0, 12000.0).text())
+    assert init(tmp_path / "site", "--geom", tmp_path / "d.geom") == 0
+    assert (tmp_path / "site" / name).read_bytes() == mask.read_bytes()
+
+
+@pytest.mark.parametrize("host", ["e1,e2", "e1:7400", "zürich"])
+def test_what_is_no_host_name_is_refused_before_anything_is_written(tmp_path, capsys, host):
+    assert init(tmp_path, "--edge", host) == 1
+    assert "no host name" in capsys.readouterr().err and not any(tmp_path.iterdir())

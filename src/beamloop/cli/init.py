@@ -51,6 +51,7 @@ def init(
     from beamloop.deploy.edge_disks import one_disk_advice
     from beamloop.deploy.starter import Machines, starter_file, write_checked
     from beamloop.errors import InputError
+    from beamloop.model.addresses import is_host
     from beamloop.net.trust.credentials import files_for, make_credentials
     from beamloop.net.trust.ranks import Trust
     from beamloop.science.cell import read_cell
@@ -69,8 +70,22 @@ def init(
         raise InputError(
             "Other machines cannot reach edge nodes on loopback. Name the edge machines with --edge."
         )
+    for host in (*(edge or ()), *(control or ()), *(centre or ()), *(worker or ())):
+        if not (host.isascii() and is_host(host)):
+            raise InputError(
+                f"{host!r} is no host name. Give one name in ASCII for each option, without a port."
+            )
+    copied = {path.name: path for path in (geom, cell, calibration, mask) if path}
     if geom:
-        read_geometry(geom)
+        maps = (it for panel in read_geometry(geom).panels for it in (*panel.masks, panel.saturation))
+        beside = geom.absolute().parent
+        for path in {Path(it.file) for it in maps if it and it.file}:
+            if (
+                path.is_relative_to(beside)
+                and ".." not in (name := path.relative_to(beside)).parts
+                and path.is_file()
+            ):
+                copied[str(name)] = path
     if cell:
         read_cell(cell)
     names = [source.name if source else default for default, source in inputs.items()]
@@ -79,7 +94,7 @@ def init(
     machines = Machines(*(list(dict.fromkeys(hosts or ())) for hosts in (edge, control, centre, worker)))
     try:
         text = starter_file(machines, names[0], names[1], rate_hz, slots, port, detector)
-        needed = write_checked(cluster_file, text, [path for path in (geom, cell, calibration, mask) if path])
+        needed = write_checked(cluster_file, text, copied)
         make_credentials(folder / "credentials", map(machine_of, read_cluster(cluster_file).node))
     except OSError as error:
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None

@@ -137,18 +137,20 @@ def starter_file(
     return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])
 
 
-def write_checked(cluster_file: Path, text: str, inputs: Sequence[Path]) -> list[str]:
-    """Writes the file, and copies the inputs beside it. If the nodes would refuse them, nothing is left behind.
+def write_checked(cluster_file: Path, text: str, inputs: Mapping[str, Path]) -> list[str]:
+    """Writes the file, and copies the inputs beside it under these names.
 
-    Returns what is still needed. A calibration often is, since its dark frames are taken later.
+    If the nodes would refuse them, nothing is left behind. Returns what is still needed. A calibration often is,
+    since its dark frames are taken later.
     """
     folder = cluster_file.parent
     with ExitStack() as undoing:
-        for missing in [it for it in (*reversed(folder.parents), folder) if not it.exists()]:
-            missing.mkdir()
-            undoing.callback(missing.rmdir)
-        for source in inputs:
-            if not (copy := folder / source.name).exists():
+        for file in cluster_file, *(folder / name for name in inputs):
+            for missing in [it for it in reversed(file.parents) if not it.exists()]:
+                missing.mkdir()
+                undoing.callback(missing.rmdir)
+        for name, source in inputs.items():
+            if not (copy := folder / name).exists():
                 undoing.callback(copy.unlink, missing_ok=True)
                 shutil.copyfile(source, copy)
             elif not filecmp.cmp(source, copy, shallow=False):
