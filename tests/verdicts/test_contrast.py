@@ -34,6 +34,16 @@ def test_a_tenth_more_hits_shows_on_a_jet_that_swings_twofold():
     assert 1.02 < found.ratio["hit_rate"].low < 1.1 < found.ratio["hit_rate"].high < 1.2
 
 
+def test_a_tag_without_any_hit_has_the_lower_hit_rate_and_yield():
+    random = np.random.default_rng(4)
+    none, some = tallies(random, 15, np.zeros(200)), tallies(random, 15, np.full(200, 0.3))
+    some["answered"], some["indexed"] = some["hits"], some["hits"] // 2
+    assert (call(none, some).hit_rate, call(none, some).yield_) == ("worse", "worse")
+    assert (call(some, none).hit_rate, call(some, none).yield_) == ("better", "better")
+    few = tallies(random, 15, np.full(200, 0.002))
+    assert call(none, few).hit_rate == "undecided"
+
+
 def test_a_tag_that_loses_its_frames_while_the_jet_is_rich_is_not_called_worse():
     random = np.random.default_rng(2)
     own, other = (

@@ -9,6 +9,7 @@ import math
 from collections.abc import Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
@@ -18,7 +19,7 @@ from beamloop.verdicts.counts.outcomes import MIN_CRYSTALS, SENT, Outcomes
 from beamloop.verdicts.counts.rates import hit_counts, hit_rate, log_share
 from beamloop.verdicts.counts.screened import Recovered, allowing_for_screening
 from beamloop.verdicts.counts.tally import screened_weight
-from beamloop.verdicts.estimate import Estimate, Side, Standard
+from beamloop.verdicts.estimate import ANY_VARIANCE, Estimate, Side, Standard
 from beamloop.verdicts.jet.levels import USUAL_SPREAD
 from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.ratios import STANDARDS
@@ -27,6 +28,8 @@ LEAST_GROUPS = 8  # Fewer say too little of their own scatter.
 FAIR_SHARE = 0.5  # In a group, no tag has less than this part of what its usual share would give it.
 ODDS = 80.0  # The four metrics share 5%, and the tags of an epoch share that again.
 CHANGE_ODDS = 200.0
+# A mean of 7.6 events gives none with a chance of 0.05%. With this variance, it lies as far above half an event.
+ABOVE_NONE_VARIANCE = 0.68
 EFFECT = {"hit_rate": 0.2, "index_rate": 0.2, "yield": 0.2, "resolution": 0.03}
 
 _FRAMES, _HITS, _ANSWERED, _INDEXED, _MEASURED, _LOG_RESOLUTIONS = range(6)
@@ -48,6 +51,10 @@ def tag_ratios(own: Table, other: Table) -> dict[str, Estimate]:
         ratios["index_rate"] = ratios["index_rate"].reaching(_given_up(other), _given_up(own))
     if {"hit_rate", "index_rate"} <= ratios.keys():
         ratios["yield"] = ratios["hit_rate"].times(ratios["index_rate"])
+    elif "hit_rate" in ratios and not a[_HITS].any() and b[_INDEXED].any():
+        ratios["yield"] = ratios["hit_rate"].times(_most_over_indexing(b))
+    elif "hit_rate" in ratios and not b[_HITS].any() and a[_INDEXED].any():
+        ratios["yield"] = ratios["hit_rate"].times(_most_over_indexing(a).inverse())
     if own["screened"]["hits"].any() or other["screened"]["hits"].any():
         (hits, yield_), (other_hits, other_yield) = _screening_factors(own), _screening_factors(other)
         ratios = allowing_for_screening(ratios, hits, other_hits)
@@ -80,6 +87,15 @@ def has_changed(earlier: Mapping[str, Estimate], later: Mapping[str, Estimate], 
         if standard.call(later[metric].times(earlier[metric].inverse()), 0.0, "undecided")[0] != "undecided":
             return True
     return False
+
+
+def _most_over_indexing(groups: Floats) -> Estimate:
+    """The indexing rate of a tag without hits, which may be anything up to 1, over that of these groups."""
+    indexed, answered = groups[_INDEXED].sum(), groups[_ANSWERED].sum()
+    side = Side(0.0, float(1 / indexed), 0.0)
+    return Estimate(math.log(answered / indexed), side, side, _NO_WANDER).reaching(
+        math.sqrt(ANY_VARIANCE), 0.0
+    )
 
 
 def _screening_factors(tallies: Table) -> tuple[Estimate, Estimate]:
@@ -132,7 +148,17 @@ def _rate_ratio(
         log_value += sign * math.log(rate)
         counting += (1 - rate) / (rate * independent)
         scatter += sign * (weighted / weighted.sum() if weighted.any() else weights / weights.sum())
-    return _estimate(log_value, counting, scatter, groups)
+    ratio = _estimate(log_value, counting, scatter, groups)
+    # Half an event has a variance of 2, but where none was seen the truth cannot be much higher.
+    if not ours.any():
+        return replace(ratio, above=_above_none(ratio.above))
+    if not theirs.any():
+        return replace(ratio, below=_above_none(ratio.below))
+    return ratio
+
+
+def _above_none(side: Side) -> Side:
+    return replace(side, variance=max(side.variance - 2, 0.0) + ABOVE_NONE_VARIANCE)
 
 
 def _resolution_ratio(a: Floats, b: Floats) -> Estimate | None:
