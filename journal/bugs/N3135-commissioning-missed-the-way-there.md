@@ -15,5 +15,6 @@ The knob also goes back after a new series, another knob's move, SIGTERM and SIG
 With two mirrored places, as by default, both directions are watched on their way home only. The jet may miss the beam at those places.
 
 **Test.** `tests/api/test_commissioning.py::test_both_directions_are_watched`, and the tests after it.
+The case `commissioning_to_one_side_misses_the_way_there` found 2.0 s, and the idle move was not called.
 
 **Cost.** Two stays more, and four more for each place that has stays of its own. The jet must give hits there, or no bound is found.

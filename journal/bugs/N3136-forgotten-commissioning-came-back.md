@@ -12,5 +12,6 @@
 A record reaches the ledgers' files within a second. One that is posted while no ledger runs stays in its own experiment until a ledger has run there.
 
 **Test.** `tests/ledger/test_commissioned_knobs.py::test_the_newest_record_of_a_knob_outlasts_resuming_and_deleting`.
+The cases `resumed_experiment_revives_a_revoked_wait`, `forgotten_commissioning_comes_back` and `deleting_the_last_experiment_drops_commissioning` pass.
 
 **Cost.** None.

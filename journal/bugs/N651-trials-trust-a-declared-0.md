@@ -38,4 +38,7 @@ Each cell is the share of 200 quick trials between equal settings that are misle
 
 For the last two that is little better than a coin, so it was not built. The demo, the audit and the API's tests all declare 0 for the jet's own knob, and rely on its times.
 
+A third cure was weighed and not built: believe 0 on a knob of the kind `jet` only once it has been measured. Every cluster file that declares 0 would get trials twenty times as long.
+One outside case that must pass needs 12 stays within 20 s of such a knob, and eleven more run trials on one. The same error would remain under a wrong `kind`.
+
 **Test.** The expected failure `tests/verdicts/test_quick_trials.py::test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change`.

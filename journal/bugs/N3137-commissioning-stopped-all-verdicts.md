@@ -1,0 +1,16 @@
+# N3137: commissioning a jet that dips stopped all verdicts
+
+**State.** Fixed.
+
+**Found by.** A model that tested release 0.7.0 on real processes.
+
+**How it showed.** After 41 moves with a dip of under a second, changes of 3.5 times ended as "Cannot tell".
+
+**Cause.** The end of each dip was counted as a step of the jet, so a step was feared in every move. A dip without a clear step was learnt as wander.
+
+**Fix.** Steps within a wait are not the jet's, and an upset within it is left out of what the stay teaches: see [the design](../upsets-teach-nothing.md).
+
+**Test.** `tests/verdicts/test_changes_behind_dips.py::test_the_dips_of_a_commissioning_do_not_stop_later_verdicts`, and `test_an_upset_within_the_wait_is_neither_called_nor_learnt_as_the_jets_own`.
+CASE3137
+
+**Cost.** One more pass of the filters, without shapes, for each weighing of a stay that has a wait.
