@@ -13,7 +13,6 @@ import numpy as np
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.errors import Corrupt
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.rules import answered_in, candidates_in
@@ -25,6 +24,7 @@ from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.records import Table
 from beamloop.model.results import IndexedRate, Result, TagResult, Verdict
+from beamloop.net.database import CheckpointDamaged
 from beamloop.verdicts.shift.knob_memory import KnobMemory
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
@@ -144,7 +144,7 @@ class Judge:
                 if self.hutch:
                     self.hutch.restore(number, saved.hutch)
             except (msgspec.DecodeError, ValueError) as error:
-                raise Corrupt(f"its verdicts were written by another release: {error}") from None
+                raise CheckpointDamaged(f"its verdicts were written by another release: {error}") from None
             self._restored.add(number)
 
     def put_away(self, published: Result) -> bool:
