@@ -201,3 +201,18 @@ def test_no_tag_counts_its_hits_as_refined_while_there_is_no_cell():
     shift = Shift(4, story, has_cell=False)
     shift.cluster = replace(shift.cluster, tags=TagsConfig(("off", "on"), "frame"))
     check_every_result([it for it in shift.play().seen if it.epoch == 0])
+
+
+def test_the_limits_of_all_frames_allow_for_a_tag_whose_frames_are_missing(chances):
+    hutch = tagged_hutch(ALTERNATE)
+
+    async def story():
+        await asyncio.sleep(4)
+        hutch.unsent = lambda frames: frames % 2 == 1
+        chances[hutch.captured | 1 :: 2] = 0.9
+        hutch.change()
+        await asyncio.sleep(6)
+        rate = hutch.seen.results[1].edge.hit_rate
+        assert rate.low < 0.06 / 2 < (0.06 + 0.9) / 2 < rate.high
+
+    hutch.run(story)

@@ -24,6 +24,7 @@ from beamloop.model.results import IndexedRate, Interval, JetStep, SoFar, Verdic
 from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
+from beamloop.verdicts.counts.absent_tags import allowing_for_absent_tags
 from beamloop.verdicts.counts.dropouts import dropouts_of_stay
 from beamloop.verdicts.counts.empty_end import empty_end_of
 from beamloop.verdicts.counts.outcomes import SENT
@@ -366,11 +367,15 @@ class VerdictState:
                     bound=history.upset_bound(each),
                     is_open=self._is_running(each),
                 )
+                tagging, slice_s = sample.epoch_entries.epoch.tagging, sample.epoch_entries.slice_s
+                evidence = allowing_for_absent_tags(
+                    evidence, tagging, sample.tallies, sample.tag_tallies, slice_s
+                )
                 if self._is_running(each) or each == self._without_end:
                     self._without_end = each if self._is_running(each) else None
                 history.learn_from(each, evidence)
                 before = history.evidence(history.reference_of(each))
-                slices, slice_s = sample.epoch_entries.slices, sample.epoch_entries.slice_s
+                slices = sample.epoch_entries.slices
                 dropouts = dropouts_of_stay(
                     slices, sample.kept.spread_of(slices), slice_s, before.end.dropouts
                 )
