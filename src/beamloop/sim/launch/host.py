@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager, closing
 from functools import cached_property
 from pathlib import Path
@@ -15,6 +15,7 @@ from beamloop.net.access import addresses_across, credentials_of, folder_of, mem
 from beamloop.net.calls import running_background
 from beamloop.net.host import Connection, Digest, Disk, Handler, has_free_path
 from beamloop.net.real import CONNECT_TIMEOUT_S, RealHost, spawn
+from beamloop.net.scheduling import waiting_for_device
 from beamloop.net.wire import Buffer, Message, Packet, as_bytes
 from beamloop.sim.launch.conditions import POLL_S, Conditions, Routes, Told
 from beamloop.sim.launch.disk import FaultyDisk
@@ -85,12 +86,17 @@ class _ThrottledDisk(FaultyDisk):
         self._throttle = Throttle(1e6 * (conditions().disk_mb_s or math.inf))
 
     def append(self, name: str, *parts: Buffer) -> None:
-        time.sleep(self._throttle.wait_s(sum(len(as_bytes(part)) for part in parts)))
+        self._wait_for(parts)
         super().append(name, *parts)
 
     def replace(self, name: str, *parts: Buffer) -> None:
-        time.sleep(self._throttle.wait_s(sum(len(as_bytes(part)) for part in parts)))
+        self._wait_for(parts)
         super().replace(name, *parts)
+
+    def _wait_for(self, parts: Iterable[Buffer]) -> None:
+        """The node sees this time as the device's, as it does with a real disk."""
+        with waiting_for_device():
+            time.sleep(self._throttle.wait_s(sum(len(as_bytes(part)) for part in parts)))
 
 
 class _Cuttable:
