@@ -376,17 +376,26 @@ def test_first_copies_that_a_new_leader_has_no_time_for_are_left_to_repair(monke
     hutch.run(story)
 
 
-def test_blanks_with_one_copy_count_no_sooner_than_hits(monkeypatch):
+def where_nothing_is_saved_again(monkeypatch):
     hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
     monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
     monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))
     monkeypatch.setattr(single_copies.SingleCopies, "_save_rows", lambda *_: asyncio.sleep(0))
+    return hutch, writers
+
+
+async def end_an_epoch_with_a_gap(hutch):
+    hutch.unsent = lambda frames: np.isin(frames, AHEAD)
+    await hutch.until(lambda: hutch.captured > AHEAD[-1])
+    hutch.change()
+    await asyncio.sleep(1)
+
+
+def test_blanks_with_one_copy_count_no_sooner_than_hits(monkeypatch):
+    hutch, writers = where_nothing_is_saved_again(monkeypatch)
 
     async def story():
-        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
-        await hutch.until(lambda: hutch.captured > AHEAD[-1])
-        hutch.change()
-        await asyncio.sleep(1)
+        await end_an_epoch_with_a_gap(hutch)
         before = hutch.seen.results[0].edge
         for frames in AHEAD[is_hit(AHEAD)], AHEAD[~is_hit(AHEAD)]:
             await writers[0].keep([frame_records(frames)], apart=False)
@@ -423,16 +432,10 @@ def test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_can
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A batch that may have counted is taken whole.")
 def test_a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_silent_node(monkeypatch):
-    hutch, writers, create = Hutch(ledgers=1), [], Writer.__init__
-    monkeypatch.setattr(Writer, "__init__", lambda self, *its: writers.append(self) or create(self, *its))
-    monkeypatch.setattr(Repair, "run", lambda _: asyncio.sleep(0))
-    monkeypatch.setattr(single_copies.SingleCopies, "_save_rows", lambda *_: asyncio.sleep(0))
+    hutch, writers = where_nothing_is_saved_again(monkeypatch)
 
     async def story():
-        hutch.unsent = lambda frames: np.isin(frames, AHEAD)
-        await hutch.until(lambda: hutch.captured > AHEAD[-1])
-        hutch.change()
-        await asyncio.sleep(1)
+        await end_an_epoch_with_a_gap(hutch)
         two = hutch.seen.results[0].edge.pixels.two
         await writers[0].keep([frame_records(AHEAD)], apart=False)
         for name in (holder := writers[0]._host.name), writers[1]._host.name, "store0":
