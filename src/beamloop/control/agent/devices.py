@@ -49,6 +49,7 @@ class Devices:
         self._lags = GatewayLags(config, {}, "")
         self._gateway_stamp: str | None = None  # Of its latest reading. None while it does not answer.
         self._gateway_stamps: dict[str, str] = {}  # All of its latest reading, as it gave them.
+        self._record_targets: dict[str, float] = {}  # As they were at the records' latest reading.
         self.images_trouble: str | None = None
         self.images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
@@ -110,6 +111,7 @@ class Devices:
             gateway = await self._read_gateway(self._gateway, term)
         if self._epics:
             epics = await self._epics.read()
+            self._record_targets = self._epics.targets_seen()
         joined = KnobReading(
             gateway.values | checked_values(self._config, epics.values, epics.values),
             gateway.moving or epics.moving,
@@ -129,16 +131,24 @@ class Devices:
         return self._gateway_stamp
 
     async def move(self, term: int, order: Order, confirm_leadership: ConfirmLeadership) -> None:
-        """EPICS comes last, because only the gateway takes an order twice without moving twice."""
+        """EPICS comes last, because only the gateway takes an order twice without moving twice.
+
+        The latest reading has cleared the move. Each wait after it may bring a stop or a turn by hand.
+        """
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
-        cleared = self._gateway_stamps
-        if self._epics:
-            await self._epics.check(by_epics)
-        if by_gateway:
+        cleared, seen = self._gateway_stamps, self._record_targets
+        if not (self._epics and by_epics):
+            await self._tell_gateway(term, order, cleared)
+            return
+        await self._epics.check(by_epics)
+        if by_gateway and not self._epics.has_begun(order.command):
+            await confirm_leadership()
+            self._epics.require_unturned(seen, next(iter(by_gateway)))
             await self._tell_gateway(term, order._replace(targets=by_gateway), cleared)
-        if self._epics:
-            await self._epics.move(by_epics, confirm_leadership, order.command)
+            # Other records may be coupled to the gateway's knobs, and follow them.
+            seen = {name: target for name, target in seen.items() if name in by_epics}
+        await self._epics.move(by_epics, confirm_leadership, order.command, seen)
 
     async def stop_records(
         self,

@@ -241,8 +241,10 @@ class Mover:
         await tell_each(stop_records(), self._devices.stop_gateway(self._lease.term, order))
 
     async def _confirm_leadership(self, order: Order) -> None:
-        """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
+        """Before each part of a move with a motor record, which cannot turn away an agent that has been replaced."""
         if order.targets:
+            if self._sequencer.head.told_records != order.step and self._sequencer.head.calls_off_move():
+                raise Unreachable("Its trial has ended while the records were checked.")
             self._note_told(order, Stopping())
         with suppress(TimeoutError):
             async with asyncio.timeout(PROOF_WITHIN_S + COMMITS_A_PROOF * self._committer.commit_s):

@@ -156,13 +156,34 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
+    def targets_seen(self) -> dict[str, float]:
+        """By knob, as far as the monitors have shown them."""
+        seen = {name: motor.target_seen for name, motor in self._motors.items()}
+        return {name: target for name, target in seen.items() if not math.isnan(target)}
+
+    def has_begun(self, command: str) -> bool:
+        """Whether an earlier try has written one of this move's targets."""
+        return command == self._command and bool(self._written)
+
+    def require_unturned(self, seen: Mapping[str, float], waiting: str) -> None:
+        """Raises `Refused` if a record has got another target than it had when `seen`. `waiting` is a knob."""
+        if turned := [name for name, target in seen.items() if self._motors[name].has_new_target(target)]:
+            raise Refused(f"{' and '.join(turned)} had been moved meanwhile, so {waiting} was not moved.")
+
     async def move(
-        self, targets: Setting, confirm_leadership: ConfirmLeadership, command: str | None = None
+        self,
+        targets: Setting,
+        confirm_leadership: ConfirmLeadership,
+        command: str | None = None,
+        seen: Mapping[str, float] | None = None,
     ) -> None:
-        """After `Unreachable`, the same `command` may be tried again. No target is then written twice."""
+        """After `Unreachable`, the same `command` may be tried again. No target is then written twice.
+
+        `seen` is what `targets_seen` gave when the move was cleared.
+        """
         if command is None or command != self._command:
             self._command, self._written = command, {}
-        seen = {name: motor.target_seen for name, motor in self._motors.items()}
+        seen = {**self.targets_seen(), **(seen or {})}
         former = {name: await self._records[name].target() for name in targets}
         for name, target in targets.items():
             if name in self._written and not same_position(
@@ -170,12 +191,11 @@ class EpicsMotors:
             ):
                 raise Refused(f"{name} had been moved meanwhile, so the rest of the move was not made.")
         targets = {name: it for name, it in targets.items() if name not in self._written}
-        for index, (name, target) in enumerate(targets.items()):
+        for name, target in targets.items():
             await confirm_leadership()
-            if turned := [knob for knob, it in seen.items() if self._motors[knob].has_new_target(it)]:
-                raise Refused(f"{' and '.join(turned)} had been moved meanwhile, so {name} was not moved.")
-            # Other records may be coupled to this one, and follow it.
-            seen = {knob: seen[knob] for knob in list(targets)[index + 1 :]}
+            if self._written:  # Other records may be coupled to those, and follow them.
+                seen = {knob: it for knob, it in seen.items() if knob in targets.keys() - self._written}
+            self.require_unturned(seen, name)
             self.in_flight_until = self._host.now() + IN_FLIGHT_S
             self._motors[name].await_target(float(target), self._host.now())
             try:
