@@ -89,7 +89,7 @@ def with_bunch_ids(folder, layout, by_port):
 
 
 @pytest.mark.parametrize(
-    ("layout", "bunch"), [("<d", 20_000_000_001), ("<d", 1), ("<q", 4_760_000_000_000_000_001)]
+    ("layout", "bunch"), [("<d", 20_000_000_001), ("<d", 3), ("<q", 2**62), ("<q", 4_760_000_000_000_000_001)]
 )
 def test_a_bunch_id_may_be_a_double(tmp_path, layout, bunch):
     assert with_bunch_ids(tmp_path, layout, [bunch] * 4).values["pulse_id"].tolist() == [bunch]

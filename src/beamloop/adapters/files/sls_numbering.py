@@ -13,7 +13,9 @@ from statistics import median_low, mode
 _SAME_CLOCK_TICKS = 100
 _SAME_SHOT_TICKS = 2000  # Frames are at least twice as far apart.
 TICK_DRIFT = 2e-4  # The most that two clocks are taken to differ in pace.
-_WHOLE_DOUBLES = range(0x3FF0 << 48, 0x42F0 << 48)  # The bits of 1.0 and of 2 ** 48.
+_WHOLE_DOUBLES = range(
+    0x4008 << 48, 0x42F0 << 48
+)  # The bits of 3.0 and of 2 ** 48. Those of 2.0 are 2 ** 62.
 
 
 def pulse_id_of(bunch_id: int) -> int:
