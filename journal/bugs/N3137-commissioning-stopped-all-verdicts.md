@@ -11,6 +11,6 @@
 **Fix.** Steps within a wait are not the jet's, and an upset within it is left out of what the stay teaches: see [the design](../upsets-teach-nothing.md).
 
 **Test.** `tests/verdicts/test_changes_behind_dips.py::test_the_dips_of_a_commissioning_do_not_stop_later_verdicts`, and `test_an_upset_within_the_wait_is_neither_called_nor_learnt_as_the_jets_own`.
-CASE3137
+In the case `commission_stops_all_verdicts`, both changes were called within 2.7 s. Twice its set-up ran out of time while benchmarks shared its cores.
 
 **Cost.** One more pass of the filters, without shapes, for each weighing of a stay that has a wait.
