@@ -9,8 +9,6 @@ from tests.api.support import make_result
 
 def situation_of(nodes=(), result=None, **more):
     look, tracker = Look(nodes, result or make_result(), **more), Tracker()
-    tracker.see(causes_in(look), 0.0, 1.7e9)
+    tracker.see(causes := causes_in(look), 0.0, 1.7e9)
     conditions = tracker.conditions
-    return Situation(
-        saving_answer(conditions, is_saving=look.is_saving), action_answer(conditions), conditions
-    )
+    return Situation(saving_answer(conditions, causes, look), action_answer(conditions), conditions)

@@ -1,13 +1,19 @@
 """The plain answers at the top of the page and of `beamloop status`."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER, OUTAGE
+from beamloop.api.conditions.causes import Look
 from beamloop.api.conditions.documents import Answer, Condition, Event, Loss
 
 
-def saving_answer(conditions: Sequence[Condition], *, is_saving: bool) -> Answer:
+def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look: Look) -> Answer:
+    """A condition waits until its cause has lasted, but a Yes needs the evidence of this very look."""
+    lasting = [it.code for it in conditions if KINDS[it.code].saving]
+    worst = next((code for code, kind in KINDS.items() if kind.saving and code in (*causes, *lasting)), None)
+    if worst and worst not in lasting and not any(KINDS[it].severity == "critical" for it in lasting):
+        return Answer("warning", "Not known", f"This has just been seen: {KINDS[worst].title.lower()}.")
     if risk := next((it for it in conditions if KINDS[it.code].saving), None):
         minutes = [
             int(it) for it in re.findall(r"will be full in about (\d+) minutes", " ".join(risk.details))
@@ -16,8 +22,12 @@ def saving_answer(conditions: Sequence[Condition], *, is_saving: bool) -> Answer
         if risk.code == "disk_filling" and minutes:
             title = f"Yes, but a disk is full in about {max(min(minutes), 1)} min"
         return Answer("critical" if risk.severity == "critical" else "warning", title, risk.data)
-    if not is_saving:
+    if not look.is_saving:
         return Answer("warning", "No frames are arriving", "The frames that came earlier are safe.")
+    if look.has_lost_lately and look.absent_share:
+        return Answer("warning", "Nearly all", "A few frames never arrive. The results list them as missing.")
+    if not look.shows_saving:
+        return Answer("warning", "Not known", "No fresh count shows that the newest frames are saved.")
     if any(it.code == "one_disk" for it in conditions):
         return Answer("ok", "Yes, on one disk", "Two nodes keep a copy of each frame, but they share a disk.")
     return Answer("ok", "Yes", "Two nodes keep a copy of each frame.")
@@ -40,7 +50,8 @@ def aftermath_of(events: Sequence[Event], *, is_at_risk: bool) -> Answer | None:
     title = f"Earlier, saving was at risk {'once' if len(losses) == 1 else f'{len(losses):,} times'}."
     known = [loss for loss in losses if loss]
     # Several outages may have touched one epoch, and then count the same hits.
-    total = Loss(sum(it.frames for it in known), max((it.hits_without_pixels for it in known), default=0))
+    without_pixels = max((it.hits_without_pixels for it in known), default=0)
+    total = Loss(sum(it.frames for it in known), without_pixels, any(it.uncounted for it in known))
     if total != Loss(0, 0):
         return Answer("warning", title, loss_text(total))
     return None if is_at_risk else Answer("ok", title, loss_text(total if all(losses) else None))
@@ -51,4 +62,6 @@ def loss_text(loss: Loss | None) -> str:
         return "It is not known yet whether anything was lost."
     frames = [f"{loss.frames:,} frames of that time were not saved."] * bool(loss.frames)
     pixels = [f"{loss.hits_without_pixels:,} hits have no pixels."] * bool(loss.hits_without_pixels)
-    return " ".join(frames + pixels) or "Nothing was lost."
+    more = "how many more frames" if frames else "whether frames"
+    doubt = [f"It is not known {more} went by uncounted."] * loss.uncounted
+    return " ".join(frames + pixels + doubt) or "Nothing was lost."

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from beamloop.api.conditions.documents import Severity
 
-OUTAGE = "outage"
+OUTAGE, OUTAGE_TITLE = "outage", "Saving was at risk"
 NO_ANSWER = "No answer from"
 STEADY_S = 2.0
 
@@ -38,7 +38,8 @@ KINDS = {
         "critical",
         "New frames cannot be saved",
         "New frames wait in memory for about a minute at most, and are then lost. Earlier ones are still on disk.",
-        "Close the shutter. Start the nodes that are down, or free their disks.",
+        "Close the shutter. Start the nodes and senders that are down, or free their disks.",
+        "The detector has taken frames that results do not show yet",
         saving="No, new frames are not saved",
     ),
     "gateway_down": Kind(

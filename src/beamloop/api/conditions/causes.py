@@ -11,8 +11,9 @@ from beamloop.api.documents import NodeReport
 from beamloop.model.results import EARLIER, Result, Window
 
 NOW_WINDOWS = 2  # Say whether there is beam and a jet.
-SETTLED_WINDOWS = slice(-5, -2)  # Their frames have had time to be saved.
-LEAST_DROPPED = 0.01  # Of each of those windows' frames.
+SETTLED_S, JUDGED_S = 2.0, 3.0  # Frames have so long to be saved. Then those of so many seconds are judged.
+LEAST_DROPPED = 0.01  # Of those frames.
+KEEPING_UP = 0.9  # Of the frame rate.
 NO_HITS_WINDOWS, NO_HITS_FRAMES = 30, 1000
 RESTART_SHOWN_S = 15.0
 MOST_DETAILS = 6
@@ -28,6 +29,9 @@ class Look(NamedTuple):
     windows: Sequence[Window] = ()  # The newest, oldest first. There are none while no frame is captured.
     saved_share: float = 1.0  # Of the frame rate: what the edge nodes have saved in the last seconds.
     has_jet: bool = True  # A chip has empty parts, which are no fault.
+    window_frames: int = 100  # In a whole window.
+    has_lost_lately: bool = False  # Frames have gone missing in the last seconds.
+    unchanged_alarms: frozenset[str] = frozenset()  # Word for word, over the last seconds.
 
     @property
     def is_fresh(self) -> bool:
@@ -37,12 +41,30 @@ class Look(NamedTuple):
     def is_saving(self) -> bool:
         return self.is_fresh or self.saved_share > 0
 
+    @property
+    def shows_saving(self) -> bool:
+        """Whether counts show that the newest frames are saved. A series that has just ended has no newer ones."""
+        result = self.result
+        is_whole = result is not None and result.edge.coverage.fraction == 1
+        return self.is_fresh or self.saved_share >= KEEPING_UP or (is_whole and self.is_saving)
+
+    @property
+    def absent_share(self) -> float:
+        """Of the newest frames that have had time to be saved. Windows are short while moves follow each other."""
+        newer = captured = included = 0
+        for window in reversed(self.windows):
+            if newer < SETTLED_S * self.window_frames:
+                newer += window.edge.captured
+            elif captured < JUDGED_S * self.window_frames:
+                captured, included = captured + window.edge.captured, included + window.edge.included
+        return 1 - included / captured if captured else 0.0
+
 
 def causes_in(look: Look) -> dict[str, tuple[str, ...]]:
     """The details of each condition whose cause is there, by its code."""
     nodes = [node for node in look.nodes if node.state != "left"]
     found = defaultdict[str, list[str]](list)
-    for code, detail in (*_of_nodes(nodes), *_of_frames(look), *_of_result(look.result)):
+    for code, detail in (*_of_nodes(nodes, look), *_of_frames(look), *_of_result(look.result)):
         found[code] += [detail] * bool(detail)
     edges = [node for node in nodes if node.role == "edge" and node.state != "retired"]
     unready = [node.state for node in edges if node.state in ("silent", "starting")]
@@ -56,7 +78,7 @@ def causes_in(look: Look) -> dict[str, tuple[str, ...]]:
     }
 
 
-def _of_nodes(nodes: Sequence[NodeReport]) -> Iterator[Cause]:
+def _of_nodes(nodes: Sequence[NodeReport], look: Look) -> Iterator[Cause]:
     answering = {node.role for node in nodes if node.state != "silent"}
     silent = defaultdict[str, list[str]](list)
     for node in (node for node in nodes if node.state == "silent"):
@@ -75,12 +97,23 @@ def _of_nodes(nodes: Sequence[NodeReport]) -> Iterator[Cause]:
             )
     for node in nodes:
         for alarm in node.alarms:
-            code = code_of(alarm) or _CODE_BY_ROLE.get(node.role, "other")
-            # An archive node without a partner raises the same alarm as an edge node.
-            yield (
-                "archive_unreachable" if (code, node.role) == ("edge_down", "archive") else code,
-                f"{node.name}: {alarm}",
-            )
+            yield _code_of_alarm(alarm, node, look), f"{node.name}: {alarm}"
+
+
+def _code_of_alarm(alarm: str, node: NodeReport, look: Look) -> str:
+    code = code_of(alarm) or _CODE_BY_ROLE.get(node.role, "other")
+    if (code, node.role) == ("edge_down", "archive"):  # Without a partner it raises an edge node's alarm.
+        return "archive_unreachable"
+    if code == "not_saving" and look.saved_share >= KEEPING_UP:  # The agent does not see what is saved.
+        return "results_late"
+    if (
+        code == "frames_dropped" and alarm in look.unchanged_alarms
+    ):  # A lane repeats its count long after a loss.
+        return "frames_missing"
+    sound = [it.state != "silent" and not it.alarms for it in look.nodes if it.role == "store"]
+    if (code, node.role) == ("control_down", "store") and 2 * sum(sound) > len(sound):
+        return "other"
+    return code
 
 
 def _code_of_silence(role: str, has_standby: bool) -> str:
@@ -93,12 +126,10 @@ def _code_of_silence(role: str, has_standby: bool) -> str:
 def _of_frames(look: Look) -> Iterator[Cause]:
     if not look.is_fresh:
         yield "results_late" if look.is_saving else "no_frames", ""
-    settled = look.windows[SETTLED_WINDOWS]
-    absent = [1 - it.edge.included / it.edge.captured for it in settled if it.edge.captured]
     # A ledger that is behind lacks frames too, although they are saved.
-    if len(absent) > 1 and min(absent) >= LEAST_DROPPED and (look.is_fresh or look.saved_share < 0.9):
+    if look.absent_share >= LEAST_DROPPED and (look.is_fresh or look.saved_share < KEEPING_UP):
         code = "frames_dropped" if look.is_saving else "not_saving"
-        yield code, f"{sum(absent) / len(absent):.0%} of the last seconds' frames have not arrived."
+        yield code, f"{look.absent_share:.0%} of the last seconds' frames have not arrived."
     if look.result and look.result.kind == "steady" and look.is_saving:
         # While results are late, the newest windows are still empty.
         causes = _of_beam_and_jet([it for it in look.windows if it.edge.included], look.result)

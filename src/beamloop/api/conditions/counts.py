@@ -1,57 +1,23 @@
-"""Counts that span epochs: the newest windows, what an outage has cost, and totals that never fall. No I/O."""
+"""Counts that span epochs: the newest windows, and totals that never fall. No I/O."""
 
 import math
 from collections import Counter
 
-from beamloop.api.conditions.documents import Loss
+from beamloop.api.conditions.documents import Place
 from beamloop.api.result_index import ResultIndex
 from beamloop.ledger.publishing.published import decode_result
-from beamloop.model.clock_time import unix_time_of
-from beamloop.model.entries import Grid
 from beamloop.model.results import Result, Window
 
-MOST_EPOCHS_BACK = 32
+MOST_EPOCHS_BACK = 64
 
 
-def newest_windows(recent: ResultIndex, current: Result, count: int) -> list[Window]:
+def newest_windows(recent: ResultIndex, current: Result, count: int, after: Place) -> list[Window]:
     """Oldest first. They reach into earlier epochs, since a program may move every second or two."""
     windows: list[Window] = []
     for number in range(current.epoch, current.epoch - MOST_EPOCHS_BACK, -1):
         if len(windows) < count:
-            windows[:0] = recent.windows(number, count)
+            windows[:0] = [it for it in recent.windows(number, count) if (number, it.first_frame) >= after]
     return windows[-count:]
-
-
-def loss_between(
-    recent: ResultIndex,
-    current: Result,
-    rate_hz: float,
-    from_unix_s: float,
-    to_unix_s: float,
-    now_unix_s: float,
-) -> Loss | None:
-    """None while the results do not cover that time. `rate_hz` is the cluster file's."""
-    if current.state == "open" and now_unix_s - current.edge.age_s < to_unix_s + 1:
-        return None
-    frames = without_pixels = 0
-    for number in range(current.epoch, -1, -1):
-        if number not in recent or (result := decode_result(recent.stored(number))).began_unix_s is None:
-            return None
-        if result.began_unix_s > to_unix_s:
-            continue
-        without_pixels += result.edge.pixels.lost
-        own_hz = result.rate_hz or rate_hz
-        count = math.ceil((now_unix_s - from_unix_s) * own_hz / Grid.at(rate_hz).window_frames)
-        for window in () if result.leap else recent.windows(number, count):
-            if (
-                from_unix_s
-                <= (unix_time_of(result.frame_times, window.first_frame, own_hz) or 0)
-                <= to_unix_s
-            ):
-                frames += window.edge.captured - window.edge.included
-        if result.began_unix_s <= from_unix_s:
-            break
-    return Loss(frames, without_pixels)
 
 
 class Totals:

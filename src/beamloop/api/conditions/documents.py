@@ -8,6 +8,7 @@ from beamloop.model.results import Snapshot
 
 Severity = Literal["info", "warning", "critical"]
 Level = Literal["ok", "warning", "critical"]
+Place = tuple[int, int]  # An epoch, and the number of a frame in it.
 
 
 class Condition(Snapshot, frozen=True):
@@ -25,6 +26,15 @@ class Condition(Snapshot, frozen=True):
 class Loss(Snapshot, frozen=True):
     frames: int  # They were captured during an outage, and are not saved.
     hits_without_pixels: int  # Of the epochs that the outage touched.
+    uncounted: bool = False  # Further frames may have gone by, which nobody counted.
+
+
+class Span(Snapshot, frozen=True):
+    """The frames that an outage concerns. Each bound is null until results show it."""
+
+    start: Place | None = None
+    end: Place | None = None
+    unwatched: bool = False  # For a part of it, nobody could read the detector's counter.
 
 
 class Event(Snapshot, frozen=True):
@@ -36,6 +46,7 @@ class Event(Snapshot, frozen=True):
     title: str
     details: tuple[str, ...] = ()
     loss: Loss | None = None  # Of an outage, once results cover its time.
+    span: Span | None = None  # Of an outage. Release 0.7.0 stored none.
 
 
 class Answer(Snapshot, frozen=True):

@@ -13,11 +13,13 @@ from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
-from beamloop.api.conditions.answers import action_answer, aftermath_of, loss_text, saving_answer
-from beamloop.api.conditions.catalogue import KINDS, OUTAGE
-from beamloop.api.conditions.causes import NO_HITS_WINDOWS, Look, causes_in
-from beamloop.api.conditions.counts import Totals, loss_between, newest_windows
-from beamloop.api.conditions.documents import Event, Situation
+from beamloop.api.conditions.answers import action_answer, aftermath_of, saving_answer
+from beamloop.api.conditions.catalogue import KINDS
+from beamloop.api.conditions.causes import Look, causes_in
+from beamloop.api.conditions.counts import Totals, newest_windows
+from beamloop.api.conditions.documents import Answer, Event, Place, Situation
+from beamloop.api.conditions.gaps import Gaps, frontier
+from beamloop.api.conditions.losses import Losses
 from beamloop.api.conditions.past import Past
 from beamloop.api.conditions.tracker import Tracker, as_event
 from beamloop.api.documents import NodeReport
@@ -26,6 +28,7 @@ from beamloop.api.monitor import Monitor
 from beamloop.config.cluster import Cluster
 from beamloop.control.store import Store
 from beamloop.errors import BeamloopError, Unreachable
+from beamloop.model.entries import Grid
 from beamloop.model.results import Result
 from beamloop.net.host import Host
 
@@ -35,8 +38,8 @@ LOOK_EVERY_S = 1.0
 GOOD_FOR_S = 4.0
 TREND_LOOKS = 4  # Say whether frames are being captured and saved.
 DISK_LOOKS = 60
-NOTICED_WITHIN_S = 10.0  # Frames may have been lost for so long before a condition began.
-LOSS_FOLLOWED_S = 300.0  # After an outage, while late frames may still arrive.
+NOTICED_WITHIN_LOOKS = 8  # Frames may have been lost for so long before a condition began.
+WINDOWS_READ = 64
 STARTING_S = 10.0
 PAST_SHOWN = 20
 
@@ -47,6 +50,7 @@ class _Counted(NamedTuple):
     at_s: float
     captured: int
     saved: float
+    alarms: frozenset[str]
 
 
 class Watcher:
@@ -62,8 +66,14 @@ class Watcher:
         self._saved_by_node: dict[str, float] = {}
         self._trend = deque[_Counted](maxlen=TREND_LOOKS)
         self._disk_times_s = deque[float](maxlen=DISK_LOOKS)
-        self._outages: list[tuple[float, Event]] = []  # The recent ones, each with when its losses may begin.
-        self._is_saving = False
+        self._losses = Losses(Gaps(feed.recent, self._rate_hz), self.past)
+        self._frontiers = deque[Place](maxlen=NOTICED_WITHIN_LOOKS)
+        self._idle_at: Place = 0, 0  # The frames before the detector's last rest say nothing about now.
+        self._version = math.inf  # Of the result at the last look.
+        self._lost_s = (
+            self._died_unix_s
+        ) = -math.inf  # When frames last went missing, and a node was seen dead.
+        self._saving = Answer("warning", "Not known", "")
         self._situation: Situation | None = None
         self._looked, self._looked_s = asyncio.Event(), -math.inf
 
@@ -79,7 +89,7 @@ class Watcher:
         return self._situation
 
     def acknowledge(self, until_unix_s: float) -> None:
-        self.past.acknowledge(min(until_unix_s, max((it.until_unix_s for it in self.past.events), default=0)))
+        self.past.acknowledge(until_unix_s)
         self._situation = None
 
     async def run(self) -> NoReturn:
@@ -105,21 +115,34 @@ class Watcher:
             self._disk_times_s.append(min(times_s))
         if result:
             self.totals.follow(self._feed.recent, result)
+            self._frontiers.append(frontier(result))
             if result.epoch or result.edge.coverage.included:
                 self._began_unix_s = min(self._began_unix_s, self._host.unix_time())
-        self._trend.append(_Counted(self._host.now(), self.totals.counts["frames_captured"], saved))
+        alarms = frozenset(alarm for node in nodes for alarm in node.alarms)
+        self._trend.append(_Counted(self._host.now(), self.totals.counts["frames_captured"], saved, alarms))
         first, last = self._trend[0], self._trend[-1]
         expected = (last.at_s - first.at_s) * ((result and result.rate_hz) or self._rate_hz)
         look = Look(
-            nodes, result, (), (last.saved - first.saved) / expected if expected else 0.0, self._has_jet
+            nodes,
+            result,
+            saved_share=(last.saved - first.saved) / expected if expected else 0.0,
+            has_jet=self._has_jet,
+            window_frames=Grid.at(self._rate_hz).window_frames,
+            has_lost_lately=last.at_s < self._lost_s + GOOD_FOR_S,
+            unchanged_alarms=first.alarms & alarms if len(self._trend) > 1 else frozenset(),
         )
         if result and (look.is_fresh or last.captured > first.captured):
-            return look._replace(windows=newest_windows(self._feed.recent, result, NO_HITS_WINDOWS))
+            windows = newest_windows(self._feed.recent, result, WINDOWS_READ, self._idle_at)
+            return look._replace(windows=windows)
+        if result and len(self._trend) > 1:
+            self._idle_at = frontier(result)
         return look
 
     def _take(self, look: Look) -> None:
-        tracker, unix_s = self._tracker, self._host.unix_time()
-        begun, ended = tracker.see(causes_in(look), self._host.now(), unix_s)
+        tracker, unix_s, causes = self._tracker, self._host.unix_time(), causes_in(look)
+        begun, ended = tracker.see(causes, self._host.now(), unix_s, next(iter(self._frontiers), None))
+        if "node_restarted" in causes:
+            self._died_unix_s = unix_s
         for condition in begun:
             facts = {"condition": condition.code, "severity": condition.severity, "state": "began"}
             words = " ".join([f"{condition.title}.", *condition.details])
@@ -131,52 +154,37 @@ class Watcher:
             self._has_inherited = True
             ended += tracker.inherit(self.past.inherited, unix_s)
         for event in filter(_is_kept, ended):
-            self._keep(event)
+            self.past.add(event)
         if self._has_inherited and self._began_unix_s < math.inf:
             ongoing = filter(None, [*(as_event(it, 0.0) for it in tracker.conditions), tracker.outage])
             self.past.note_ongoing([replace(it, details=()) for it in ongoing if _is_kept(it)])
-        if look.result:
-            self._follow_losses(look.result, unix_s)
-        self.nodes, self._is_saving, self._situation = look.nodes, look.is_saving, None
+        if look.result and self._has_inherited:
+            # While the detector rests, only an agent and a ledger that are at work show that no frame is untold.
+            rests = look.result.state != "open" and look.result.version > self._version
+            is_up_to_date = look.is_fresh or (rests and "control_down" not in causes)
+            if self._losses.follow(look.result, unix_s, is_up_to_date=is_up_to_date):
+                self._lost_s = self._host.now()
+            self._version = look.result.version
+        self._saving = saving_answer(tracker.conditions, causes, look)
+        self.nodes, self._situation = look.nodes, None
         self._looked_s = self._host.now()
         self._looked.set()
 
     def _is_of_the_start(self, event: Event) -> bool:
-        """Nodes start one by one, and the detector last. That is no outage."""
+        """Nodes start one by one, and the detector last. That is no outage, unless they start because they died."""
         began_s = self._began_unix_s
+        if began_s < math.inf and self._died_unix_s >= event.since_unix_s:
+            return False
         is_inherited = any(it.since_unix_s == event.since_unix_s for it in self.past.inherited or ())
         return event.since_unix_s < began_s and event.until_unix_s < began_s + STARTING_S and not is_inherited
 
-    def _keep(self, event: Event) -> None:
-        self.past.add(event)
-        if event.code == OUTAGE:
-            earlier_ends = (it.until_unix_s for _, it in self._outages)
-            self._outages.append((max([event.since_unix_s - NOTICED_WITHIN_S, *earlier_ends]), event))
-
-    def _follow_losses(self, result: Result, unix_s: float) -> None:
-        followed = []
-        for from_unix_s, outage in self._outages:
-            span = from_unix_s, outage.until_unix_s, unix_s
-            loss = loss_between(self._feed.recent, result, self._rate_hz, *span) or outage.loss
-            if loss != outage.loss:
-                self.past.add(replace(outage, loss=loss))
-                log.info("After the outage: %s", loss_text(loss), extra={"condition": OUTAGE})
-            if unix_s < outage.until_unix_s + LOSS_FOLLOWED_S or (loss is None and result.edge.stale):
-                followed.append((from_unix_s, replace(outage, loss=loss)))
-        self._outages = followed
-
     def _summed_up(self) -> Situation:
         conditions = self._tracker.conditions
-        # Another process may have taken for ended what this one still sees.
-        since = {it.code: it.since_unix_s for it in (*conditions, self._tracker.outage) if it}
-        past = [
-            it
-            for it in self.past.events
-            if self.past.acknowledged_unix_s < it.until_unix_s < since.get(it.code, math.inf)
-        ]
+        past = [it.event for it in self.past.joined if not self.past.is_acknowledged(it)]
+        past = [it for it in past if not self._tracker.goes_on(it)]
         past.sort(key=lambda it: -it.until_unix_s)
         return Situation(
-            saving_answer(conditions, is_saving=self._is_saving),
+            self._saving,
             action_answer(conditions),
             conditions,
             tuple(past[:PAST_SHOWN]),

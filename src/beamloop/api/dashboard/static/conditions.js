@@ -77,7 +77,16 @@ function conditionItem({ code, severity, since_unix_s, title, data, action, deta
   return item;
 }
 
+function lossText(loss) {
+  if (!loss) return " Losses are not known yet.";
+  const counted = loss.frames ? ` ${count(loss.frames)} frames were not saved.` : "";
+  if (loss.uncounted) return `${counted} It is not known ${counted ? "how many more" : "whether"} frames went by uncounted.`;
+  return counted || " No frame was lost.";
+}
+
 function eventItem({ code, since_unix_s, until_unix_s, title, details, loss }) {
-  const cost = code !== "outage" ? "" : !loss ? " Losses are not known yet." : loss.frames ? ` ${count(loss.frames)} frames were not saved.` : " No frame was lost.";
-  return element("li", { title: details.join("\n") }, `${clockTime(since_unix_s)} to ${clockTime(until_unix_s)}: ${title}${code === "node_restarted" ? `: ${details.join(" ").slice(0, -1)}` : ""}.${cost}`);
+  const cost = code === "outage" ? lossText(loss) : "";
+  const named = code === "node_restarted" ? details : details.filter((it) => it.startsWith("No answer from"));
+  const text = [`${clockTime(since_unix_s)} to ${clockTime(until_unix_s)}: ${title}.`, ...named].join(" ");
+  return element("li", { title: details.join("\n") }, text + cost);
 }

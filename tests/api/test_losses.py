@@ -1,0 +1,182 @@
+"""What is said of lost frames follows from the frames, whoever was watching and whatever the clocks say."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from beamloop.api.conditions import past
+from beamloop.api.conditions.answers import loss_text
+from beamloop.api.conditions.documents import Event, Loss
+from beamloop.api.documents import NodeReport
+from beamloop.control.agent.counter.counting import NOTHING_SAVED
+from beamloop.control.store import open_store
+from tests.api.night import CLUSTER, RATE_HZ, Night
+from tests.api.situations import situation_of
+from tests.api.support import make_result
+
+
+async def lose(night, seconds, included=0):
+    night.second["included"] = included
+    await asyncio.sleep(seconds)
+    night.second["included"] = RATE_HZ
+
+
+async def losses(night, name="a"):
+    return [it.loss for it in (await night.situation(name)).past if it.code == "outage"]
+
+
+def set_clock(night, name, off_s):
+    host = night.watchers[name]._host
+    host.unix_time = lambda: night.world.host("clock").unix_time() + off_s
+
+
+def test_a_loss_in_bursts_is_critical_throughout():
+    night = Night()
+
+    async def story():
+        for burst in range(10):
+            await lose(night, 1, included=60)
+            for _ in range(2):
+                await asyncio.sleep(1)
+                assert burst < 3 or (await night.situation()).saving.level == "critical"
+        await asyncio.sleep(15)
+        assert await losses(night) == await losses(night, "b") == [Loss(400, 0)]
+
+    night.run(story)
+
+
+def test_a_loss_too_small_for_a_condition_is_no_plain_yes_and_is_told_as_one_outage():
+    night = Night()
+
+    async def story():
+        for turn in range(10):
+            await lose(night, 1, included=RATE_HZ - 1)
+            await asyncio.sleep(2)
+            assert turn < 3 or (await night.situation()).saving.title == "Nearly all"
+        await asyncio.sleep(15)
+        assert (await night.situation()).saving.title == "Yes" and await losses(night) == [Loss(10, 0)]
+
+    night.run(story)
+
+
+@pytest.mark.parametrize(("saved_share", "code"), [(0.0, "not_saving"), (1.0, "results_late")])
+def test_a_series_of_which_nothing_is_saved_is_no_idle_detector(saved_share, code):
+    stale = replace(result := make_result(), edge=replace(result.edge, stale=True))
+    agent = NodeReport("agent0", "agent", "ready", alarms=(NOTHING_SAVED,))
+    assert [it.code for it in situation_of([agent], stale, saved_share=saved_share).conditions] == [code]
+
+
+@pytest.mark.parametrize("away", ["before", "during", "paused"])
+def test_the_whole_loss_is_told_once_although_no_process_watched(away):
+    night = Night()
+
+    async def story():
+        await lose(night, 10 * (away == "during"))
+        for name in "ab":
+            (night.world.pause if away == "paused" else night.world.kill)(name)
+        await lose(night, 40 - 10 * (away == "during"))
+        await asyncio.sleep(20)
+        for name in "ab":
+            (night.world.resume if away == "paused" else night.world.start)(name)
+            await asyncio.sleep(10)
+            assert await losses(night, name) == [Loss(4000, 0)]
+        night.watchers["a"].acknowledge(1e12)
+        await asyncio.sleep(1)
+        night.world.kill("b")
+        night.world.start("b")
+        await asyncio.sleep(10)
+        assert await losses(night, "a") == await losses(night, "b") == []
+
+    night.run(story)
+
+
+def test_processes_whose_clocks_differ_tell_of_one_outage_with_all_its_frames():
+    night = Night()
+
+    async def story():
+        set_clock(night, "a", 400), set_clock(night, "b", 4000)
+        await lose(night, 15)
+        await asyncio.sleep(20)
+        assert await losses(night) == await losses(night, "b") == [Loss(1500, 0)]
+
+    night.run(story)
+
+
+@pytest.mark.parametrize("is_new_run", [False, True])
+def test_what_went_by_without_a_gateway_is_known_only_if_the_run_goes_on(is_new_run):
+    night = Night()
+
+    async def story():
+        night.others, night.is_armed = [NodeReport("detector", "gateway", "silent")], False
+        await asyncio.sleep(12)
+        night.others, night.is_armed = [], True
+        if is_new_run:
+            night.move()
+            night.series += 1
+        await asyncio.sleep(20)
+        (loss,) = await losses(night)
+        assert (loss_text(loss) == "Nothing was lost.") == (not is_new_run) and loss.uncounted == is_new_run
+
+    night.run(story)
+
+
+def test_an_acknowledgement_hides_no_later_outage_after_the_clock_was_set_back():
+    night = Night()
+
+    async def story():
+        for off_s in (3600, 0):
+            set_clock(night, "a", off_s), set_clock(night, "b", off_s)
+            await lose(night, 5)
+            await asyncio.sleep(20)
+            assert await losses(night) == [Loss(500, 0)]
+            night.watchers["a"].acknowledge((await night.situation()).past[0].until_unix_s)
+
+    night.run(story)
+
+
+def test_what_release_0_7_0_had_acknowledged_stays_so():
+    night = Night()
+
+    async def story():
+        old = {
+            f"{past.EVENT_PREFIX}{at_s:015.3f}/ice/old": msgspec.json.encode(
+                Event("ice", at_s, at_s + 1, "Ice")
+            )
+            for at_s in (10.0, 20.0)
+        }
+        await open_store(night.world.host("old"), CLUSTER).commit(
+            {}, old | {"conditions/acknowledged": b"11.0"}
+        )
+        await asyncio.sleep(2)
+        night.world.kill("a")
+        night.world.start("a")
+        await asyncio.sleep(5)
+        assert [it.since_unix_s for it in (await night.situation()).past] == [20.0]
+
+    night.run(story)
+
+
+def test_frames_lost_before_a_rest_raise_nothing_at_the_next_arming():
+    night = Night()
+
+    async def story():
+        await lose(night, 10, included=60)
+        night.is_armed = False
+        await night.seconds_until(["no_frames"])
+        night.move()
+        night.is_armed = True
+        for _ in range(20):
+            await asyncio.sleep(0.5)
+            assert "frames_dropped" not in await night.codes()
+
+    night.run(story)
+
+
+@pytest.mark.parametrize(("slow", "code"), [(1, "other"), (2, "control_down")])
+def test_steering_is_out_of_order_only_without_a_sound_majority_of_store_nodes(slow, code):
+    nodes = [
+        NodeReport(f"store{n}", "store", "ready", alarms=("etcd is slow",) * (n < slow)) for n in range(3)
+    ]
+    assert [it.code for it in situation_of(nodes).conditions] == [code]
