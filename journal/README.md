@@ -54,6 +54,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Detectors and counters
 
+- [One arbiter for a JUNGFRAU's machines](jungfrau-arbiter.md)
 - [Joining a JUNGFRAU's parts by numbers and ids](jungfrau-joining.md)
 - [No lag is 0 merely because it was left out](lags.md)
 - [A stream as a frame counter](dectris-gateway.md)
@@ -104,6 +105,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Counting
 
+- [Results never go back](results-never-go-back.md)
 - [Long experiments and the centre's return, measured](five-shifts-measured.md)
 - [Counting behind a watermark](counting.md)
 - [Counts follow all of a frame's records](counts-follow-all-records.md)
@@ -140,6 +142,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Verdicts
 
+- [A wait belongs to its move](a-wait-belongs-to-its-move.md)
 - [The last cases over 5% of false verdicts](the-last-cases-over-five-percent.md)
 - [A verdict judges the move, and not the minute](judging-the-move.md)
 - [Verdicts learn how the jet wanders, and keep every explanation alive](wander.md)
@@ -170,6 +173,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Data sets
 
+- [The order and the shots of later values](later-values.md)
 - [Predicted completeness](completeness.md)
 - [Integrating stills](integration.md)
 - [A merge that does not depend on the order of arrival](merging.md)

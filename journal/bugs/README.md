@@ -12,6 +12,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 
 | Id | Rank | State |
 |---|---|---|
+| [N274](N274-rough-plates-got-no-cell.md) |  | fixed |
 | [N601](N601-second-disk-lost-before-repair.md) | L | beyond fixing |
 | [N602](N602-repair-left-out-archived-pixels.md) | 1 | fixed |
 | [N603](N603-results-counted-pixels-that-the-archive-lost.md) | 1 | fixed |
@@ -38,7 +39,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
 | [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
 | [N626](N626-counter-that-reads-high.md) | 1 | fixed |
-| [N627](N627-undeclared-lags.md) | 2 | fixed |
+| [N627](N627-undeclared-lags.md) | 2 | fixed in part |
 | [N628](N628-series-got-a-second-run.md) | 1 | fixed |
 | [N629](N629-forgotten-series-was-never-counted.md) | 1 | fixed |
 | [N630](N630-no-run-in-an-outage.md) | 1 | fixed |
@@ -259,7 +260,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1047](N1047-a-repair-beside-an-old-head-lowered-coverage.md) | 1 | fixed |
 | [N1048](N1048-a-folder-that-was-copied-again-kept-the-last-teams-tokens.md) | 1 | fixed |
 | [N1049](N1049-forgotten-series-got-a-later-setting.md) | 1 | fixed |
-| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | open |
+| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | fixed in part |
 | [N1051](N1051-a-metric-of-photons-hid-the-hits-whose-pixels-came-late.md) | 2 | fixed |
 | [N1052](N1052-one-flat-basis-of-a-plug-in-stopped-every-export.md) | 2 | fixed |
 | [N1053](N1053-small-step-went-to-zero.md) | 1 | fixed |
@@ -330,7 +331,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1221](N1221-a-few-late-readings-gave-a-wrong-rate.md) | 3 | fixed |
 | [N1222](N1222-a-silent-gateways-transition-was-dated-late.md) | 3 | fixed |
 | [N1251](N1251-an-absent-batch-lost-final-verdicts.md) | 2 | fixed |
-| [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | 3 | open |
+| [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | 3 | fixed |
 | [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | 3 | fixed |
 | [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
 | [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
@@ -388,7 +389,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1821](N1821-a-slow-series-misdated-the-next.md) | 2 | fixed |
 | [N1822](N1822-a-reindexing-after-a-pause-misdated-its-epoch.md) | 3 | fixed |
 | [N1823](N1823-a-backup-after-an-upgrade-used-a-run-again.md) | 1 | fixed |
-| [N1824](N1824-fresh-glimpses-of-short-series-are-called-old.md) | 3 | open |
+| [N1824](N1824-fresh-glimpses-of-short-series-are-called-old.md) | 3 | fixed |
 | [N1840](N1840-an-acquisition-joined-a-run-that-had-ended.md) | 1 | fixed |
 | [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | 3 | beyond fixing |
 | [N1842](N1842-a-partial-readout-was-blamed-on-the-network.md) | 3 | fixed |
@@ -400,7 +401,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1861](N1861-a-cancel-in-an-outage-halted-every-motor.md) | 2 | fixed |
 | [N1862](N1862-long-upsets-that-vary-were-unlearnt.md) | 1 | fixed |
 | [N1863](N1863-half-a-move-follows-a-turn-back.md) | 2 | fixed |
-| [N1864](N1864-a-cancel-halts-again-after-the-outage.md) | 3 | open |
+| [N1864](N1864-a-cancel-halts-again-after-the-outage.md) | 3 | fixed |
 | [N1880](N1880-an-export-tried-only-one-batch-of-a-hit.md) | 2 | fixed |
 | [N1881](N1881-backfill-changed-the-indexing-of-mtz-files.md) | 1 | fixed |
 | [N1882](N1882-going-back-to-an-earlier-data-hid-repaired-copies.md) | 2 | fixed |
@@ -413,7 +414,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1900](N1900-a-rolled-back-machine-opened-an-old-store.md) | 1 | fixed |
 | [N1901](N1901-the-watermarks-keepers-lay-in-too-few-racks.md) | 1 | fixed |
 | [N1902](N1902-two-full-disks-kept-the-store-sealed.md) | 2 | fixed |
-| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | fixed |
+| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | open |
 | [N2001](N2001-a-wrong-mask-erased-acknowledged-pixels.md) | 1 | fixed |
 | [N2002](N2002-wrong-threshold-discards-every-crystal.md) | 1 | fixed |
 | [N2003](N2003-advice-missed-a-jump-of-the-beam.md) | 1 | fixed |
@@ -463,12 +464,12 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N2223 | 3 | fixed |
 | [N2240](N2240-tune-tests-failed-beside-another-demo.md) | 3 | fixed |
 | [N2260](N2260-hdf5-runs-of-several-files-could-not-be-read.md) | 2 | fixed |
-| [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed |
+| [N2270](N2270-power-cycle-lost-an-acquisition.md) | 1 | fixed in part |
 | [N2271](N2271-restarted-gateway-masked-a-restarted-receiver.md) | 2 | fixed |
 | [N2272](N2272-jitter-of-the-energy-hid-swissfels-factor.md) | 1 | fixed |
 | [N2273](N2273-dead-first-port-hid-an-hdf5-run.md) | 2 | fixed |
 | [N2274](N2274-faint-signal-doubted-a-true-group.md) | 2 | fixed |
-| [N2275](N2275-halves-that-die-in-turn.md) | 3 | open |
+| [N2275](N2275-halves-that-die-in-turn.md) | 3 | fixed in part |
 | N2276 | 3 | open |
 | N2277 | 3 | open |
 | [N2300](N2300-a-lack-of-cores-passes-for-a-full-network.md) | 3 | fixed |
@@ -479,6 +480,11 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2342](N2342-a-step-darkens-faint-light.md) | 2 | open |
 | [N2360](N2360-id-changed-in-an-acquisition.md) | 2 | fixed |
 | [N2380](N2380-steps-that-few-counts-hide.md) | 2 | fixed |
+| [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
+| [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
+| [N2520](N2520-the-alarm-lost-outlived-its-cause.md) | 2 | fixed |
+| [N2521](N2521-copies-timed-out-in-a-healthy-queue.md) | 3 | fixed |
+| [N2522](N2522-a-short-pause-unbalanced-the-links.md) | S | fixed |
 | [N2540](N2540-lost-hits-beside-other-losses.md) | 2 | fixed |
 | [N2541](N2541-long-slices-crashed-the-ledger.md) | 2 | fixed |
 | [N2542](N2542-swelling-upsets-were-learnt-as-a-rough-jet.md) | 2 | fixed |
@@ -501,20 +507,151 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2720](N2720-a-retried-stop-halted-a-later-move.md) | 3 | fixed |
 | [N2721](N2721-a-burst-on-slow-disks-waits-to-be-counted.md) | 3 | open |
 | [N2722](N2722-an-added-node-ended-at-its-start.md) | 3 | open |
-| [N2500](N2500-one-lane-leaves-cores-idle.md) | S | open |
-| [N2501](N2501-any-node-could-stop-a-lanes-reducer.md) | 3 | fixed |
-| [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
-| [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 2 | fixed |
-| [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | open |
-| [N274](N274-rough-plates-got-no-cell.md) |  | fixed |
 | [N2740](N2740-late-images-were-dated-by-their-arrival.md) | 3 | fixed |
 | [N2741](N2741-a-table-silently-lacked-frames-on-silent-nodes.md) | 2 | fixed |
 | [N2742](N2742-near-misses-read-zero-while-the-history-was-read.md) | 3 | fixed |
 | [N2743](N2743-a-glimpse-took-a-late-gateways-frames-for-fresh.md) | 2 | fixed |
+| [N2744](N2744-a-split-stay-was-judged-against-the-wrong-epoch.md) | 2 | fixed |
+| [N2760](N2760-a-wander-that-starts-afresh.md) | 2 | fixed |
 | [N2780](N2780-a-backlog-of-short-series-never-cleared.md) | 2 | fixed |
 | [N2781](N2781-a-busy-ledger-never-gave-the-whole-history.md) | 3 | fixed |
-| [N2744](N2744-a-split-stay-was-judged-against-the-wrong-epoch.md) | 2 | fixed |
-| [N2520](N2520-the-alarm-lost-outlived-its-cause.md) | 2 | fixed |
-| [N2521](N2521-copies-timed-out-in-a-healthy-queue.md) | 3 | fixed |
-| [N2522](N2522-a-short-pause-unbalanced-the-links.md) | S | fixed |
-| [N2760](N2760-a-wander-that-starts-afresh.md) | 2 | fixed |
+| [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 2 | fixed |
+| [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
+| [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | open |
+| [N3001](N3001-one-file-server-passed-for-two-disks.md) | 2 | fixed in part |
+| [N3004](N3004-restored-batches-lacked-pixels.md) | 2 | fixed |
+| [N3010](N3010-near-misses-take-half-of-the-disk.md) | 2 | open |
+| [N3013](N3013-unknown-knob-had-no-lag.md) | 2 | fixed |
+| [N3019](N3019-a-refused-table-broke-off.md) | 2 | fixed |
+| [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | 2 | open |
+| [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | 2 | open |
+| [N3027](N3027-acquisitions-that-were-set-back-were-refused.md) | 2 | fixed in part |
+| [N3034](N3034-commissioning-found-upsets-that-were-not-there.md) | 2 | fixed |
+| [N3040](N3040-scales-of-a-time-series.md) | 2 | open |
+| [N3051](N3051-gateways-that-were-cut-apart-made-two-runs.md) | 2 | fixed in part |
+| [N3101](N3101-pause-with-a-high-counter.md) | 1 | fixed in part |
+| [N3102](N3102-late-lane-stored-hits-as-blanks.md) | 1 | fixed |
+| [N3103](N3103-overload-lowered-the-hit-rate.md) | 1 | fixed |
+| [N3104](N3104-restart-counted-only-blanks.md) | 1 | fixed |
+| [N3105](N3105-lane-read-a-returned-loan.md) | 1 | fixed |
+| [N3106](N3106-slow-copy-began-again-for-ever.md) | 2 | fixed |
+| [N3107](N3107-near-misses-crowded-out-hits.md) | 2 | fixed |
+| [N3108](N3108-near-misses-filled-the-partners-disk.md) | 2 | fixed |
+| [N3109](N3109-trimming-deleted-rows.md) | 2 | fixed |
+| [N3110](N3110-acknowledged-frames-were-briefly-called-missing.md) | 2 | fixed |
+| [N3111](N3111-half-built-connection.md) | 3 | fixed |
+| N3112 | 1 | open |
+| [N3113](N3113-lanes-stopped-reducing.md) | 2 | fixed |
+| N3114 | 2 | open |
+| [N3115](N3115-new-series-lengthened-transitions.md) | 3 | fixed in part |
+| N3116 | S | open |
+| [N3120](N3120-final-verdicts-were-erased-while-two-edge-nodes-were-silent.md) | 1 | fixed |
+| [N3121](N3121-old-epochs-lost-their-coverage-while-two-edge-nodes-were-silent.md) | 1 | fixed |
+| [N3122](N3122-two-api-processes-disagreed-on-an-old-epoch.md) | 1 | fixed |
+| [N3123](N3123-two-viewers-made-old-epochs-vanish.md) | 1 | fixed |
+| [N3124](N3124-a-map-lacked-frames-while-the-agent-was-down.md) | 1 | fixed |
+| [N3125](N3125-a-map-left-out-the-first-epochs.md) | 2 | fixed |
+| [N3126](N3126-follow-called-all-hits-exported-despite-damage.md) | 2 | fixed |
+| [N3130](N3130-a-gain-behind-a-dip-was-called-no-change.md) | 1 | fixed |
+| [N3131](N3131-upsets-end-was-put-down-to-a-later-move.md) | 1 | fixed |
+| [N3132](N3132-jet-put-back-got-no-wait.md) | 1 | fixed |
+| [N3133](N3133-ledger-with-a-new-disk-forgot-a-wait.md) | 1 | fixed |
+| [N3134](N3134-reindexing-judged-old-moves-by-a-later-measurement.md) | 1 | fixed |
+| [N3135](N3135-commissioning-missed-the-way-there.md) | 1 | fixed |
+| [N3136](N3136-forgotten-commissioning-came-back.md) | 1 | fixed |
+| [N3137](N3137-commissioning-stopped-all-verdicts.md) | 1 | fixed |
+| [N3138](N3138-a-gain-behind-a-short-dip-was-never-called.md) | 2 | fixed |
+| N3139 | 2 | open |
+| N3140 | 2 | open |
+| [N3141](N3141-a-stop-acted-twice.md) | 1 | fixed in part |
+| N3142 | 2 | open |
+| N3143 | 3 | open |
+| [N3150](N3150-an-overload-never-ended.md) | 1 | fixed |
+| [N3151](N3151-a-silent-machine-shifted-the-tags.md) | 1 | fixed in part |
+| [N3152](N3152-quick-acquisitions-shared-a-run.md) | 1 | fixed in part |
+| [N3153](N3153-a-returning-machine-split-the-run.md) | 1 | fixed |
+| [N3154](N3154-gateways-fought-over-dead-rows.md) | 2 | fixed |
+| [N3155](N3155-restarted-source-swapped-the-tags.md) | 1 | fixed |
+| [N3156](N3156-plain-knobs-were-seen-only-when-asked.md) | 1 | fixed |
+| [N3157](N3157-source-on-a-running-stream-stayed-stale.md) | 1 | fixed |
+| [N3158](N3158-source-with-a-thread-was-never-restarted.md) | 1 | fixed |
+| [N3159](N3159-an-odd-value-cost-the-frame.md) | 2 | fixed |
+| [N3160](N3160-the-manuals-source-yielded-pulse-ids.md) | 2 | fixed |
+| [N3161](N3161-batches-went-to-transitions.md) | 2 | fixed |
+| [N3162](N3162-early-exception-ended-up.md) | 2 | fixed |
+| [N3163](N3163-a-bunch-id-was-a-double.md) | 1 | fixed |
+| [N3164](N3164-replay-joined-other-pulses.md) | 1 | fixed |
+| [N3165](N3165-a-missed-burst-frame-refused-the-file.md) | 2 | fixed |
+| [N3166](N3166-replay-refused-values-beside-each-frame.md) | 3 | fixed |
+| [N3167](N3167-hdf5-modules-lay-side-by-side.md) | 3 | fixed |
+| [N3170](N3170-values-were-dropped-while-a-node-was-silent.md) | 1 | fixed |
+| [N3171](N3171-a-late-request-undid-a-correction.md) | 1 | fixed |
+| [N3172](N3172-a-value-went-to-another-shot-with-that-id.md) | 1 | fixed |
+| [N3173](N3173-values-reached-no-frame-of-a-burst.md) | 1 | fixed |
+| [N3174](N3174-merge-compared-readbacks-exactly.md) | 1 | fixed |
+| [N3175](N3175-a-delay-on-an-edge-fell-into-the-bin-below.md) | 1 | fixed |
+| [N3176](N3176-pandas-rounded-pulse-ids.md) | 1 | fixed |
+| [N3177](N3177-dry-wells-left-the-rates.md) | 1 | fixed |
+| [N3178](N3178-a-stepped-stage-could-not-be-binned.md) | 2 | fixed |
+| [N3179](N3179-a-negative-monitor-was-said-to-read-zero.md) | 2 | The words are fixed. A negative monitor still gives no hit r |
+| N3180 | 1 | open |
+| N3181 | 1 | open |
+| N3182 | 1 | open |
+| N3183 | 1 | open |
+| N3184 | 2 | open |
+| N3185 | 2 | open |
+| N3186 | 3 | open |
+| N3187 | 3 | open |
+| [N3190](N3190-init-handed-out-the-lane-secret.md) | 1 | fixed |
+| [N3191](N3191-new-experiment-edited-the-metadata.md) | 1 | fixed |
+| [N3192](N3192-one-bad-disk-kept-up-from-starting.md) | 1 | fixed |
+| [N3193](N3193-earlier-export-had-todays-settings.md) | 1 | fixed |
+| [N3194](N3194-misspelt-space-group-broke-exports.md) | 2 | fixed |
+| [N3195](N3195-stopped-cluster-without-a-folder.md) | 2 | fixed |
+| [N3196](N3196-systemd-stopped-every-node.md) | 2 | fixed |
+| [N3197](N3197-on-part-ran-twice-at-once.md) | 2 | fixed |
+| N3198 | 3 | open |
+| N3201 | 1 | open |
+| [N3202](N3202-a-map-painted-what-was-not-shot.md) | 1 | fixed |
+| N3203 | 2 | open |
+| [N3204](N3204-the-preview-favoured-near-misses.md) | 2 | fixed |
+| N3205 | 2 | open |
+| N3206 | 2 | open |
+| N3207 | 2 | open |
+| N3208 | 2 | open |
+| N3209 | 2 | open |
+| [N3210](N3210-not-enough-while-crystals-waited.md) | 2 | fixed |
+| N3211 | 3 | open |
+| N3212 | 3 | open |
+| N3213 | 3 | open |
+| N3214 | 3 | open |
+| [N3215](N3215-old-figures-stood-under-a-new-choice.md) | 3 | fixed |
+| N3216 | 3 | open |
+| N3301 | 1 | open |
+| [N3302](N3302-a-passing-error-erased-the-checkpoint.md) | 2 | fixed |
+| [N3303](N3303-rearming-was-taken-for-a-leap.md) | 3 | fixed |
+| [N3304](N3304-tune-began-against-an-outdated-epoch.md) | 1 | fixed |
+| [N3305](N3305-new-agent-restarted-the-time-limit.md) | 2 | fixed |
+| N3306 | 3 | open |
+| N3321 | 2 | open |
+| N3322 | 2 | open |
+| [N3323](N3323-a-tag-without-hits-had-no-contrast.md) | 3 | fixed |
+| N3324 | 3 | open |
+| N3325 | 3 | open |
+| N3326 | 2 | open |
+| N3327 | 2 | open |
+| [N3328](N3328-absent-tag-gave-a-wrong-change.md) | 2 | fixed in part |
+| [N3329](N3329-gateway-motor-starts-after-a-stop.md) | 1 | fixed |
+| [N3330](N3330-move-overwrites-a-turn-while-the-gateway-answers.md) | 1 | fixed |
+| [N3341](N3341-no-restart-without-the-logs.md) | 2 | fixed |
+| [N3342](N3342-quota-stopped-trimming.md) | 2 | fixed in part |
+| [N3343](N3343-restored-experiment-lost-later-settings.md) | 2 | fixed |
+| [N3344](N3344-merge-took-a-field-for-the-knob.md) | 2 | fixed |
+| [N3345](N3345-resuming-overwrote-the-kept-settings.md) | 2 | fixed |
+| [N3346](N3346-an-edited-geometry-broke-other-exports.md) | 3 | fixed |
+| [N3347](N3347-init-left-the-mask-file-behind.md) | 3 | fixed |
+| [N3411](N3411-loops-failed-for-ever-without-a-word.md) | 2 | fixed |
+| [N3412](N3412-follow-ended-on-a-full-disk-or-stuck-at-one-hit.md) | 2 | fixed |
+| [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | 2 | open |
+| [N3431](N3431-a-port-stayed-masked.md) | 2 | fixed |
+| [N3432](N3432-a-hung-disk-stopped-a-gateway.md) | 2 | fixed |

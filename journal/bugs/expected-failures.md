@@ -27,7 +27,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N246](N246-a-backup-used-terms-again.md), [N641](N641-an-old-experiments-backup-lowers-versions.md) | `control/forgotten_runs::a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again` |
 | [N640](N640-runs-rested-on-wall-clocks.md) | `control/forgotten_runs::a_backup_that_is_put_back_with_its_clock_uses_no_run_again` |
 | [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | `control/halts::the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone` |
-| [N1864](N1864-a-cancel-halts-again-after-the-outage.md) | `control/halts::a_cancel_that_a_standby_has_carried_out_leaves_a_later_turn_by_hand_alone` |
 | [N655](N655-a-move-fails-if-the-agent-is-lost-as-it-sends-it.md) | `control/late_moves::a_move_is_made_though_agent_and_gateway_are_lost_as_it_is_sent` |
 | [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | `control/lost_hutch::the_epochs_after_a_backup_come_back_with_the_archive` |
 | [N1202](N1202-forgotten-series-is-dated-late.md) | `control/runs_without_agents::a_forgotten_series_has_its_true_clock_time` |
@@ -49,8 +48,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N645](N645-naming-a-dead-lane.md) | `ledger/dark_lanes::a_lane_that_died_before_the_ledgers_started_is_named` |
 | [N645](N645-naming-a-dead-lane.md) | `ledger/dark_lanes::a_small_lane_is_named_within_five_seconds_though_others_lose_blocks` |
 | [N638](N638-stray-frames.md) | `ledger/disputed_frames::a_stray_hit_with_the_time_of_a_real_blank_is_no_hit` |
-| [N1252](N1252-a-glimpse-called-a-paused-lanes-frames-fresh.md) | `ledger/glimpses::a_series_that_is_evenly_late_from_its_start_does_not_pass_for_fresh` |
-| [N1824](N1824-fresh-glimpses-of-short-series-are-called-old.md) | `ledger/glimpses::the_start_of_each_short_series_in_an_outage_is_fresh` |
 | [N265](N265-ledgers-deposed-each-other.md) | `ledger/many_epochs::the_work_that_a_takeover_does_at_once_does_not_grow_with_the_epochs` |
 | [N638](N638-stray-frames.md) | `ledger/missing::a_frame_that_was_saved_before_it_was_taken_does_not_stand_in_for_a_lost_one` |
 | [N637](N637-a-running-ratio-can-fall.md) | `ledger/missing::included_over_captured_never_falls_in_an_open_epoch` |
@@ -100,3 +97,12 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N660](N660-limits-just-after-a-jump.md) | `verdicts/tune::the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump` |
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::a_tune_finds_a_faint_peak_without_a_ring` |
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | `verdicts/tune::a_hold_does_not_chase_a_dropout_that_begins_during_a_move` |
+| [N3151](N3151-a-silent-machine-shifted-the-tags.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_shifts_no_tag` |
+| [N3152](N3152-quick-acquisitions-shared-a-run.md) | `adapters/jungfrau_shared_runs::an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next` |
+| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | `control/rolled_back_machine::a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing` |
+| [N3010](N3010-near-misses-take-half-of-the-disk.md) | `edge/near_misses::near_misses_take_little_of_the_room_that_hits_may_need` |
+| [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | `ledger/lost_store::the_current_result_does_not_wait_for_the_history_though_the_log_has_no_copy_yet` |
+| [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | `ledger/old_epochs::a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop` |
+| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | `ledger/rows_ahead::a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_silent_node` |
+| [N3040](N3040-scales-of-a-time-series.md) | `shots/time_series_system::every_scale_is_within_five_percent` |
+| [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | `verdicts/changes_behind_dips::most_twofold_changes_behind_a_sharp_upset_are_called` |

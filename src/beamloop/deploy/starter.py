@@ -38,6 +38,7 @@ rate_hz = {rate_hz}
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
 {standby}# motors = "HOST:PORT"    # Where it answers for the knobs. `gateway --source` needs a second port.
 # counter_lag_s = 0.25    # How old its count may be, one exposure included. Each verdict waits this long.
+# readback_lag_s = 0.1    # How old the positions may be that `motors` reports.
 
 # A knob that a scientist may steer. docs/how-to/instrument.md has the choices.
 # [instrument.knobs.distance_mm]
@@ -47,7 +48,7 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 # [instrument.knobs.jet_um]
 # limits = [-200.0, 200.0]
 # kind = "jet"            # Verdicts wait for an upset to pass. `beamloop commission jet_um` measures how long.
-# lag_s = 0               # From the end of a move until the beam sees it. `dilution` and `sample` need this.
+# lag_s = 0               # From the end of a move until the beam sees it. Most knobs need this, even if it is 0.
 # alignment = true        # Frames from all its positions form one data set. Knobs with other names need this.
 
 [store]
