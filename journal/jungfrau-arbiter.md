@@ -27,7 +27,7 @@ Otherwise the gateways wait for up to 3 s, or until the ring is half full. The r
 
 - A board told only recent claims, and so left out the old claim that showed a run to be another acquisition's. It now tells whole runs.
 - A restarted gateway's own guess that it was in the same acquisition was trusted. The boards now judge that anew.
-- After an acquisition of one frame, numbers that were set back seemed to run on.
+- After an acquisition of one frame, numbers that were set back seemed to run on. A later draw found that again for the first such fall, which only a new id shows.
 - The waits of short acquisitions added up, so one machine fell far behind.
 
 ## Limits

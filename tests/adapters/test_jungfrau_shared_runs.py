@@ -261,3 +261,15 @@ def test_an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next
         await stalling
 
     site.play(story).check()
+
+
+def test_numbers_that_are_set_back_after_a_single_frame_do_not_pass_for_running_on():
+    site = Site(0, 2)
+    site.habit, site.first_number, site.begins_anew, site.delay_s = "set back with an id", 7001, True, 0.5
+
+    async def story():
+        await site.acquire(1)
+        await asyncio.sleep(4)
+        await asyncio.gather(site.suffer("stall", 0, 2), site.acquire(7))
+
+    assert 1 not in site.play(story).check()

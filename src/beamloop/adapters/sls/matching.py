@@ -62,6 +62,11 @@ class Matching:
         # Modules count from 1, and numbers that run on are not used again.
         before = [it for run, it in runs if run.serial == serial]
         run_on = not any(it.was_set_back for it in (*fellows, *before))
+        # After a very short acquisition, numbers that were set back with a new id look as if they ran on.
+        run_on &= all(
+            it.acquisition_id == own.acquisition_id or lowest >= it.first_number + self.stride
+            for it in before
+        ) or any(it.latest.number > it.first_number for it in before)
         used = {0, *(it.latest.number for it in before if run_on)}
         # A machine that had had the frame before would have begun with that, and not a turn later.
         while first_number > lowest - self.stride + 1 and not (is_first_shot and lowest == own.first_number):
