@@ -76,6 +76,38 @@ def test_final_epochs_keep_their_figures_and_new_epochs_get_theirs(kind):
     hutch.run(story)
 
 
+@pytest.mark.parametrize("are_lost", [False, True])
+def test_many_final_epochs_keep_their_figures_when_the_nodes_are_back(are_lost):
+    """Their rows then wait their turn, or are gone with both disks."""
+    hutch = Hutch(edges=4, ledgers=1)
+
+    def judged(result):
+        return (result.edge.hit_rate, result.verdict) if are_lost else figures(result)
+
+    async def story():
+        for _ in range(24):
+            await asyncio.sleep(0.15)
+            hutch.change()
+        await hutch.until(
+            lambda: all(
+                hutch.seen.results.get(n) and hutch.seen.results[n].state == "final" for n in range(24)
+            )
+        )
+        await asyncio.sleep(1)
+        before = [judged(hutch.seen.results[number]) for number in range(24)]
+        pair = await start_empty_without_the_holders_of(hutch, Kind.FRAMES)
+        await asyncio.sleep(4)
+        for name in pair:
+            if are_lost:
+                hutch.world.wipe(name)
+            hutch.world.start(name) if are_lost else hutch.world.resume(name)
+        for _ in range(600 if are_lost else 200):
+            await asyncio.sleep(0.025)
+            assert [judged(hutch.seen.results[number]) for number in range(24)] == before
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("long_history", [False, True])
 def test_nothing_is_published_of_old_epochs_whose_saved_results_are_out_of_reach(monkeypatch, long_history):
     hutch = Hutch(edges=4, ledgers=1)

@@ -36,6 +36,7 @@ class HeldResults:
     def __init__(self, ledger_state: LedgerState, high_water: PublishedHighWater) -> None:
         self._join, self._reports = ledger_state.join, ledger_state.reports
         self._short: set[int] = set()  # Epochs that are held for records which are out of reach.
+        self._was_owed = False  # Some were, and their rows may still wait to be folded.
         self._high_water = high_water
         self._at_start: dict[str, bytes] = {}  # What was published when this tenure began.
         self._found_unread: dict[
@@ -52,7 +53,7 @@ class HeldResults:
 
     def note(self, changes: Changes) -> None:
         for number in changes.keys() & self._shortfalls.keys():
-            is_of_use = self._join.is_unread(number) or self._reports.owed()
+            is_of_use = self._join.is_unread(number) or self._awaits_records()
             if is_of_use and self._shortfalls[number].epoch_entries is self._join.entries_by_epoch[number]:
                 self._shortfalls[number].update(changes[number])
             else:
@@ -62,7 +63,7 @@ class HeldResults:
         """Whether the published result rests on records that this ledger has yet to read."""
         if self._join.is_unread(number := epoch_entries.epoch.number):
             return True
-        if not (old and self._reports.owed()):
+        if not (old and self._awaits_records()):
             return False
         against = old.verdict.against if old.end_frame is not None else None
         if is_short := self._is_short(number) or (against is not None and self._is_short(against)):
@@ -73,13 +74,13 @@ class HeldResults:
         """The epochs that were held for records which have since come, or are known to be lost."""
         recent = self._join.entries_by_epoch.recent  # The entries of other epochs must not stay in memory.
         self._shortfalls = {number: it for number, it in self._shortfalls.items() if number in recent}
-        if not self._short or self._reports.owed():
+        if self._awaits_records():
             return set()
         released, self._short = self._short, set()
         return released
 
     def lacks_frames_of(self, number: int) -> bool:
-        return bool(self._reports.owed()) and "included" in self._lacking(number)
+        return self._awaits_records() and "included" in self._lacking(number)
 
     def totals(self, epoch_entries: EpochEntries, old: Result | None) -> dict[str, int]:
         """The totals of an epoch that is held."""
@@ -107,13 +108,18 @@ class HeldResults:
             return True
         return all(self._is_as_found(self._join.entries_by_epoch[number]) for number in both)
 
+    def _awaits_records(self) -> bool:
+        """Whether some published batches are out of reach, or have come since and are not yet counted."""
+        self._was_owed = bool(self._reports.owed()) or (self._was_owed and self._join.waits_for_pages())
+        return self._was_owed
+
     def _is_short(self, number: int) -> bool:
         return not self._join.is_unread(number) and bool(self._lacking(number))
 
     def _lacking(self, number: int) -> list[str]:
         """The windows are compared only while some published batch is absent, since that takes long."""
         epoch_entries = self._join.entries_by_epoch[number]
-        may_lack = self._join.is_unread(number) or self._reports.needs_one_copy - self._reports.accepted
+        may_lack = self._join.is_unread(number) or self._awaits_records() or self._reports.lost
         shortfall = self._shortfall(epoch_entries) if may_lack and epoch_entries.included else None
         return _lacking(epoch_entries, self._high_water.result(number), shortfall)
 
@@ -201,7 +207,9 @@ def _hit_rate(totals: dict[str, int], old: Result) -> Interval | None:
     It is a mean over the epoch, so it follows the counts. Its limits keep their ratios to it.
     """
     rate, included, hits = old.edge.hit_rate, old.edge.coverage.included, old.edge.hits
-    if rate is None or not hits or (included, hits) == (totals["included"], totals["hits"]):
+    if rate is None or not hits or totals["included"] < included:
+        return rate
+    if (included, hits) == (totals["included"], totals["hits"]):
         return rate
     factor = totals["hits"] / totals["included"] / (hits / included)
     return replace(rate, **{name: min(rate[name] * factor, 1.0) for name in ("value", "low", "high")})
