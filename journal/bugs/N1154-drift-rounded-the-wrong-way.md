@@ -1,6 +1,6 @@
 # N1154: a drift is rounded the wrong way on a bright background
 
-**State.** Open, on brighter backgrounds than before.
+**State.** Fixed for a module up to about 14 photons a pixel. Open beyond that, and for a whole detector that has fallen in bright light.
 
 **Rank.** 3
 
@@ -19,8 +19,23 @@
 **The second fix.** A module that seems to have drifted uses all its samples, and so does the frame. See [the journal](../pedestal-tracking.md#whole-photons-in-bright-light), which also says why a pixel's past is not used.
 The case of one module in that test now passes, and `test_a_module_that_is_a_little_low_is_never_lifted_by_a_photon` guards against the failure below. It was not run on real processes.
 
-**What is left.** On 4 megapixels, a module whose faintest part has about five photons a pixel, and a whole frame from about seven. All its stored pixels are then one photon too high, which adds nothing to a spot.
-The expected failure is `test_a_module_s_drift_is_rounded_the_right_way_on_a_very_bright_background`.
+**The third fix.** Up to here, a module failed from about five photons a pixel. The variance of counted photons equals their mean, and a drift adds only to the mean.
+So a module without a clear lowest level has blocks of 4 x 16 pixels read, until the mean less the variance is five standard errors from all whole numbers but one (`peaks/photon_noise.py`).
+Blocks with a spot are left out. A wrong gain and shared charge lower the variance too, so the values must gather sharply at whole photons.
+Faint spots raise it, so a fall also needs counts below zero, or a module that is darker than its rings. The phase now comes from brighter pixels where too few are faint.
+
+| Brightest even background at which all of 6 hits are stored rightly, of 0.8 to 14 | +0.6: before, now | +1 | -0.6 | -1 |
+|---|---|---|---|---|
+| One of four modules of 256 x 256 | 3.5, 14 | none, 14 | 2.5, 14 | 2.5, 14 |
+| One of four modules of 64 x 64 | 2.5, 7 | none, 5 | 2.5, 7 | 2.5, 5 |
+| A lone module of 257 x 515 | 5, 14 | 1.5, 14 | 1.5, 5 | 1.5, 5 |
+
+The expected failure for six photons now passes. Of 12,600 frames without a drift, on small detectors with 1 to 20 photons and a noise of 0.05 to 0.25, one was flagged, at the highest of both. None was before.
+[N3112](N3112-a-module-stored-a-photon-high.md) has the cost. All frames were synthetic.
+
+**What is left.** Beyond the table, pixels can be a whole photon off, which adds nothing to a spot. Their row shows a drift only if that also has a fraction, and if the photons can be told apart.
+A fall of the whole detector has no other modules to compare with, and one frame cannot tell it from many faint spots.
+The expected failure is `test_a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly`.
 
 **Tried.** Acting on 64 of a module's samples in place of 128, in a model of the rule with 20,000 frames for each background. It rounds +0.6 rightly up to 2.8 photons, in place of 2.
 But a module that is 0.4 low, which is stored rightly today, was shifted in 2% of frames at 4 photons and 4% at 4.5. So it was not built in.

@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from scipy import ndimage
 
 from beamloop.ledger.counting.frame_classifier import may_be_dark
+from beamloop.model.records import RowFlag
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry.layout import tiled_geometry
 from beamloop.science.pixels import decompress
@@ -126,9 +128,6 @@ def test_a_larger_detector_rounds_a_drift_the_right_way_on_a_brighter_background
     assert np.array_equal(decompress(reduced(rng, [photons], drifts, geometry).bulk, geometry.shape), photons)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The sample has too few pixels without a photon."
-)
 def test_a_module_s_drift_is_rounded_the_right_way_on_a_very_bright_background():
     rng = np.random.default_rng(0)
     photons = rng.poisson(add_spots(np.full(MODULES.shape, 6.0), scattered(rng, MODULES.shape, 30), 300))
@@ -143,3 +142,66 @@ def test_a_module_that_is_a_little_low_is_never_lifted_by_a_photon(background):
         photons = rng.poisson(mean)
         records = reduced(rng, [photons], (-0.3, 0, 0, 0))
         assert np.array_equal(decompress(records.bulk, MODULES.shape), photons)
+
+
+LARGE = tiled_geometry((512, 512), 0.1, 100, PHOTON_EV, (2, 2))
+
+
+def hit(rng, mean, n_spots=30, photons=300):
+    return rng.poisson(add_spots(mean, scattered(rng, mean.shape, n_spots), photons))
+
+
+@pytest.mark.parametrize("background", [0.8, 1.5, 3, 5, 10, 14])
+@pytest.mark.parametrize("drift", [-2, -1, -0.6, 0.6, 1, 1.25, 2, 3.3])
+def test_whole_photons_of_a_module_s_drift_are_taken_off_and_flagged(drift, background):
+    rng = np.random.default_rng(0)
+    photons = hit(rng, np.full(LARGE.shape, float(background)))
+    records = reduced(rng, [photons], (0, drift, 0, 0), LARGE)
+    assert np.array_equal(decompress(records.bulk, LARGE.shape), photons)
+    assert records.rows["flags"].item() & RowFlag.MODULE_DRIFT
+
+
+@pytest.mark.parametrize("background", [3, 6, 10])
+@pytest.mark.parametrize("drift", [0.6, 1, 2.2])
+@pytest.mark.parametrize("geometry", [LARGE, tiled_geometry((257, 515), 0.1, 100, PHOTON_EV, (1, 1))])
+def test_a_whole_detector_that_has_risen_in_bright_light_is_stored_rightly(geometry, drift, background):
+    rng = np.random.default_rng(0)
+    photons = hit(rng, np.full(geometry.shape, float(background)))
+    records = reduced(rng, [photons], (drift,) * 4, geometry)
+    assert np.array_equal(decompress(records.bulk, geometry.shape), photons)
+
+
+@pytest.mark.parametrize("background", [1.5, 3, 6, 12])
+@pytest.mark.parametrize("more", [-1, 1, 2])
+@pytest.mark.parametrize("faint_spots", [0, 1000])
+def test_more_or_less_light_on_a_module_is_no_drift(background, more, faint_spots):
+    rng, mean = np.random.default_rng(0), background + np.where(LARGE.panel_map == 1, float(more), 0)
+    photons = hit(rng, add_spots(mean, scattered(rng, LARGE.shape, faint_spots), 15))
+    records = reduced(rng, [photons], (0, 0, 0, 0), LARGE)
+    assert np.array_equal(decompress(records.bulk, LARGE.shape), photons)
+    assert not records.rows["flags"].item() & RowFlag.MODULE_DRIFT
+
+
+@pytest.mark.parametrize("background", [2, 5, 10])
+@pytest.mark.parametrize(("gain", "blur"), [(0.85, 0), (0.9, 0), (0.95, 0), (1.05, 0), (1, 0.3), (1, 0.5)])
+def test_a_wrong_gain_or_shared_charge_moves_no_module_by_a_photon(background, gain, blur):
+    rng = np.random.default_rng(0)
+    photons = hit(rng, np.full(LARGE.shape, float(background)))
+    read = ndimage.gaussian_filter(photons * np.where(LARGE.panel_map == 1, gain, 1.0), blur)
+    stored = decompress(reduced(rng, [read], (0, 0, 0, 0), LARGE).bulk, LARGE.shape)
+    assert max(abs((stored - read)[LARGE.panel_map == it].mean()) for it in range(4)) < 0.6
+
+
+@pytest.mark.parametrize("background", [4, 10])
+def test_shared_charge_that_came_rounded_to_photons_is_no_drift(background):
+    rng, flat = np.random.default_rng(0), np.ones(LARGE.shape)
+    read = np.rint(ndimage.gaussian_filter(hit(rng, background * flat).astype(float), 0.45)).astype("u2")
+    reducer = Reducer(LARGE, Calibration(0 * flat, 1000 / PHOTON_EV * flat, PHOTON_EV))
+    assert np.array_equal(decompress(reducer.reduce(1, [read], numbered(1, 1)).bulk, LARGE.shape), read)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Faint spots would add as much variance.")
+def test_a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly():
+    rng = np.random.default_rng(0)
+    photons = hit(rng, np.full(LARGE.shape, 10.0))
+    assert np.array_equal(decompress(reduced(rng, [photons], (-1,) * 4, LARGE).bulk, LARGE.shape), photons)

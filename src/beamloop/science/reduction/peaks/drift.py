@@ -1,7 +1,7 @@
 """How far the pedestal has moved, in photons, from the sample that gave a frame's background.
 
-Photons come whole, so the phase of the pixels' values gives the fraction. The rest is where those values begin. A drift
-is zero unless the frame shows it beyond doubt.
+Photons come whole, so the phase of the pixels' values gives the fraction. The rest is where those values begin, or
+in bright light what `photon_noise` says. A drift is zero unless the frame shows it beyond doubt.
 """
 
 import math
@@ -10,10 +10,11 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, filled, load, magnitude, rounded, total, where
+from beamloop.science.compile.simd import WIDTH, bits, filled, load, magnitude, rounded, total, where
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, fit_profile, pooled
+from beamloop.science.reduction.peaks.photon_noise import SURE_ERRORS, mean_less_variance, module_blocks
 from beamloop.science.reduction.peaks.plan import Plan, of_slots
-from beamloop.science.reduction.photons import Array
+from beamloop.science.reduction.photons import Array, Conversion, Raw
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 _SAMPLES, _SAMPLES_A_MODULE, _LEAST_SAMPLES = 4096, 384, 128
@@ -22,6 +23,11 @@ _SURE_VARIANCES = 12  # A count falls short by the root of so many variances abo
 _LEAST_DRIFT = 0.04
 _FEW_PHOTONS = 2.5  # Beyond these, an error in a module's gain would shift the phase too.
 _SPILL = 0.07  # Noise puts up to this share of the pixels with no photon into the count below.
+_MOST_PHOTONS = 24  # But a module with too few such pixels must use brighter ones.
+_CLEAR_EDGE = 0.12  # With this share of a module's pixels at the lowest level, that level is plain to see.
+_STRAYS = 0.02  # No more of them lie below a pedestal that has risen.
+_LEAST_NEGATIVE = 4  # Fewer samples below zero may be faulty pixels.
+_LIKELY_ERRORS = 3.5  # They are enough to say which way a drift went that is beyond doubt itself.
 _STEEP = (
     0.4  # Light that leaves under `_SPILL` of the pixels empty leaves far fewer than this with one photon.
 )
@@ -31,6 +37,7 @@ class ModuleSamples(NamedTuple):
     slots: Array  # (modules, samples): places in the background's sample, or -1.
     photons: Array  # Room for one module's.
     module: Array  # Of each place in the background's sample, or -1.
+    blocks: Array  # See `module_blocks`.
 
 
 def module_samples(plan: Plan, n_modules: int) -> ModuleSamples:
@@ -41,11 +48,13 @@ def module_samples(plan: Plan, n_modules: int) -> ModuleSamples:
     for number, own in enumerate(slots):
         first = np.flatnonzero(module == number)[:width]
         own[: len(first)] = first
-    return ModuleSamples(slots, np.zeros(width, np.float32), module)
+    return ModuleSamples(slots, np.zeros(width, np.float32), module, module_blocks(plan, n_modules))
 
 
 @step()
-def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
+def pedestal_offset(
+    frame: Raw, conversion: Conversion, background: Background, modules: ModuleSamples
+) -> float:
     """That of most of the frame."""
     samples = background.samples[:_SAMPLES]
     fraction, count, _ = _phase(samples, MOST_DRIFT)
@@ -55,7 +64,13 @@ def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
     # Only on a faint background are there sure to be pixels with no photon.
     _, _, variance = pooled(background.running, 0, len(background.mean))
     if variance > 2:
-        return fraction + _is_a_photon_higher(background.samples, fraction)
+        is_alone = len(modules.slots) == 1
+        # Among several modules, the lowest values may all be one's. Each finds its own further photons.
+        if is_alone or fraction < -DRIFT_PHOTONS:
+            fraction += _photons_by_edge(background.samples, fraction, MOST_DRIFT if is_alone else 1)
+        if is_alone:
+            fraction += _photons_by_noise(frame, conversion, background, modules, 0, 0.0, samples, fraction)
+        return fraction
     whole, spill = 0, _SPILL * count
     while whole > -MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
         whole -= 1
@@ -72,25 +87,94 @@ def pedestal_offset(background: Background, modules: ModuleSamples) -> float:
 
 
 @step()
-def _is_a_photon_higher(samples: Array, fraction: float) -> bool:
-    """Whether a drift that seems to be this negative `fraction` is really over half a photon high."""
-    if fraction >= -DRIFT_PHOTONS:
-        return False
-    none = _count_below(samples, fraction + 0.5)
-    one = _count_below(samples, fraction + 1.5) - none
-    sums = filled(0)
-    for slot in range(0, len(samples), WIDTH):
-        photons = load(samples, slot) - np.float32(fraction)
-        sums += where(photons < MOST_DRIFT, photons, 0)
-    # By Poisson's law, even light leaves so many pixels empty, and uneven light leaves more.
-    least_empty = one / max(total(sums) / _count_below(samples, fraction + MOST_DRIFT), 1.0)
-    return bool(
-        none < _SPILL * (none + one) and least_empty - none > math.sqrt(_SURE_VARIANCES * least_empty)
-    )
+def _photons_by_edge(samples: Array, fraction: float, most: int) -> int:
+    """By how many photons above `fraction` the values begin, if they begin more abruptly than light can."""
+    count, none = _count_below(samples, np.inf), _count_below(samples, fraction + 0.5)
+    for whole in range(1, most + 1):
+        if none >= _SPILL * count:
+            break
+        one = _count_below(samples, fraction + whole + 0.5) - none
+        if none < _SPILL * (none + one):
+            sums, zero = filled(0), fraction + whole - 1
+            for slot in range(0, len(samples), WIDTH):
+                photons = load(samples, slot) - np.float32(zero)
+                sums += where(photons < MOST_DRIFT, photons, 0)
+            # By Poisson's law, even light leaves so many pixels empty, and uneven light leaves more.
+            least_empty = one / max(total(sums) / _count_below(samples, zero + MOST_DRIFT), 1.0)
+            if least_empty - none > math.sqrt(_SURE_VARIANCES * least_empty):
+                return 0 if _are_rounded(samples) else whole
+        none += one
+    return 0
 
 
 @step()
-def level_modules(background: Background, offset: float, modules: ModuleSamples, drifts: Array) -> float:
+def _photons_by_noise(
+    frame: Raw,
+    conversion: Conversion,
+    background: Background,
+    modules: ModuleSamples,
+    module: int,
+    offset: float,
+    photons: Array,
+    drift: float,
+) -> float:
+    """The whole photons that a module's `drift` still lacks. `photons` are its samples, less the frame's `offset`."""
+    count = _count_below(photons, np.inf)
+    if _count_below(photons, drift + 0.5) >= _CLEAR_EDGE * count and not _goes_below(photons, drift):
+        return 0.0
+    excess, error = mean_less_variance(frame, conversion, modules.blocks[module], offset + drift)
+    whole = np.rint(excess)
+    errors = _LIKELY_ERRORS if abs(offset + drift) > DRIFT_PHOTONS else SURE_ERRORS
+    if not whole or abs(excess) <= errors * error or abs(whole) >= MOST_DRIFT or _are_rounded(photons):
+        return 0.0
+    if whole > 0:
+        return whole if _count_below(photons, drift + whole - 0.5) < _STRAYS * count else 0.0
+    # Many faint spots add to the variance too, but they make no counts below zero, and darken no module.
+    is_darker = (
+        len(modules.slots) > 1 and _above_its_rings(background, modules, module) < (drift + whole) / 4 < 0
+    )
+    return whole if is_darker or _goes_below(photons, drift + whole + 1) else 0.0
+
+
+@step()
+def _are_rounded(samples: Array) -> bool:
+    """Values that came as whole photons gather there whatever their noise, so they need not follow Poisson's law."""
+    for slot in range(0, len(samples), WIDTH):
+        photons = load(samples, slot)
+        if bits(magnitude(photons - rounded(photons)) > 0.01):
+            return False
+    return True
+
+
+@step()
+def _goes_below(photons: Array, zero: float) -> bool:
+    """Whether more values lie under this level than noise and faulty pixels explain."""
+    negative = _count_below(photons, zero - 0.5)
+    return bool(negative >= max(_SPILL * _count_below(photons, zero + 0.5), _LEAST_NEGATIVE))
+
+
+@step()
+def _above_its_rings(background: Background, modules: ModuleSamples, module: int) -> float:
+    """By how many photons a module's samples exceed the mean of their rings, in which they count themselves."""
+    count = excess = 0.0
+    for slot in modules.slots[module]:
+        if slot >= 0:
+            ring = slot % len(background.mean)
+            above = background.samples[slot] - background.mean[ring]
+            if above * above < SURE_ERRORS**2 * background.variance[ring]:
+                count, excess = count + 1, excess + above
+    return excess / max(count, 1.0)
+
+
+@step()
+def level_modules(
+    frame: Raw,
+    conversion: Conversion,
+    background: Background,
+    offset: float,
+    modules: ModuleSamples,
+    drifts: Array,
+) -> float:
     """Fill in each module's drift on top of `offset`, take it off the sample, and return the largest one's size.
 
     Left in, it would pass for noise in every ring that the module shares. Zero if the modules may all agree.
@@ -102,10 +186,14 @@ def level_modules(background: Background, offset: float, modules: ModuleSamples,
         drift, doubt = _drift_by_majority(photons)
         if not doubt:
             # Bright light leaves few pixels empty, so it takes a larger sample to tell which way a drift went.
-            if abs(_phase(photons, MOST_DRIFT)[0]) > DRIFT_PHOTONS:
+            if abs(_phase(photons, _MOST_PHOTONS)[0]) > DRIFT_PHOTONS:
                 photons = modules.photons
                 _gather_module(background, modules, module, offset, photons)
             drift, doubt = _drift_by_lowest(photons)
+            if doubt:
+                drift += _photons_by_noise(
+                    frame, conversion, background, modules, module, offset, photons, drift
+                )
         drifts[module] = drift
         if abs(drift) > max(doubt, _LEAST_DRIFT):
             largest = max(largest, abs(drift))
@@ -138,10 +226,14 @@ def _drift_by_majority(photons: Array) -> tuple[float, float]:
 @step()
 def _drift_by_lowest(photons: Array) -> tuple[float, float]:
     """With its doubt, or zeros. It is for a module with more light."""
-    drift, count, doubt = _phase(photons, _FEW_PHOTONS)
-    drift += _is_a_photon_higher(photons, drift)
-    # Further whole photons count only downwards, since a module that begins higher may have more light.
-    while count and _count_below(photons, drift - 0.5) > max(
+    most_photons = _FEW_PHOTONS
+    while most_photons < _MOST_PHOTONS and _count_below(photons, most_photons) < _LEAST_SAMPLES:
+        most_photons += 1
+    drift, count, doubt = _phase(photons, most_photons)
+    if not count:
+        return 0.0, 0.0
+    drift += _photons_by_edge(photons, drift, MOST_DRIFT)
+    while _count_below(photons, drift - 0.5) > max(
         _SPILL * count, 3 * _SPILL * _count_below(photons, drift + 0.5)
     ):
         drift -= 1

@@ -220,9 +220,10 @@ def _find(
         )
         signal["offset"] = apart = 0.0
         if len(conversion.pedestal):
-            signal["offset"] = pedestal_offset(background, modules)
+            plain = for_frame(conversion, signal["photon_ev"], -np.inf, conversion.drift)
+            signal["offset"] = pedestal_offset(frame, plain, background, modules)
             if drifts.shape[1] > 1:
-                apart = level_modules(background, signal["offset"], modules, drifts[number])
+                apart = level_modules(frame, plain, background, signal["offset"], modules, drifts[number])
         signal["flags"] = RowFlag.MODULE_DRIFT.value * (apart > DRIFT_PHOTONS)
         signal["background"] = mean_photons(plan, background) - signal["offset"]
         # A low part of a lone module makes the frame's offset negative. Taking that off would add photons to the rest.

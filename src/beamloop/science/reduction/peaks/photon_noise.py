@@ -1,0 +1,74 @@
+"""The whole photons by which a module's pedestal has moved, where the light is too bright to leave pixels empty.
+
+The variance of counted photons equals their mean, and a drift adds only to the mean. It takes thousands of pixels to
+see one photon so, more than the background's sample has. So blocks of the frame are read until the answer is sure.
+"""
+
+import math
+
+import numpy as np
+
+from beamloop.science.compile.jit import step
+from beamloop.science.compile.simd import WIDTH, bits, filled, larger, magnitude, rounded, total, where
+from beamloop.science.reduction.peaks.plan import Plan
+from beamloop.science.reduction.photons import Array, Conversion, Raw, raw_lanes, to_photons
+
+SURE_ERRORS = 5.0
+
+_ROWS = 4  # Light hardly changes down a column of a block.
+_LEAST_COLUMNS, _MOST_BLOCKS = 128, 1024
+# The mean distance of the values from whole photons. Shared charge and a wrong gain lower the variance, as a drift
+# seems to, but they also spread the values further than this.
+_SHARP = 0.15
+
+
+def module_blocks(plan: Plan, n_modules: int) -> Array:
+    """(modules, blocks, rows): the first pixel of each row of some blocks of each module, in random order, or -1."""
+    n_rows, n_columns = plan.bins.shape
+    corners = np.add.outer(
+        np.arange(0, n_rows - _ROWS + 1, _ROWS) * n_columns, np.arange(0, n_columns - WIDTH + 1, WIDTH)
+    )
+    starts = np.add.outer(np.random.default_rng(0).permutation(corners.ravel()), np.arange(_ROWS) * n_columns)
+    module = plan.module_map[starts[:, 0]]
+    is_inside = module == plan.module_map[starts[:, -1] + WIDTH - 1]
+    blocks = np.full((n_modules, _MOST_BLOCKS, _ROWS), -1, np.int32)
+    for number, own in enumerate(blocks):
+        first = starts[is_inside & (module == number)][:_MOST_BLOCKS]
+        own[: len(first)] = first
+    return blocks
+
+
+@step()
+def mean_less_variance(
+    frame: Raw, conversion: Conversion, blocks: Array, drift: float
+) -> tuple[float, float]:
+    """Of one module's counts once `drift` is off, with its standard error. Spots and uneven light can only lower it."""
+    n_columns = excess = squared_error = blur = 0.0
+    for block in range(len(blocks)):
+        if blocks[block, 0] < 0:
+            break
+        sums = squares = distances = highest = filled(0)
+        for row in range(_ROWS):
+            pixel = blocks[block, row] + 0  # In 64 bits, as other callers pass it.
+            photons = to_photons(raw_lanes(frame, pixel), conversion, pixel) - np.float32(drift)
+            counts = rounded(photons)
+            sums, squares, highest = sums + counts, squares + counts * counts, larger(highest, counts)
+            distances += magnitude(photons - counts)
+        known = sums == sums
+        mean = where(known, sums / _ROWS, 0)
+        variance = where(known, (squares - sums * mean) / (_ROWS - 1), 0)
+        n_known = total(where(known, 1, 0))
+        level = max(total(mean) / max(n_known, 1.0), 0.0)
+        if bits(known & (highest > np.float32(level + 4 * math.sqrt(level) + 2))):
+            continue  # It has a spot.
+        n_columns += n_known
+        excess += total(mean - variance)
+        squared_error += total(variance * variance) * 2 / (_ROWS + 1)
+        blur += total(where(known, distances, 0))
+        if n_columns >= _LEAST_COLUMNS:
+            to_next_best = 1 - abs(excess / n_columns - np.rint(excess / n_columns))
+            if to_next_best * n_columns > SURE_ERRORS * math.sqrt(squared_error):
+                break
+    if n_columns < _LEAST_COLUMNS or blur > _SHARP * _ROWS * n_columns:
+        return 0.0, math.inf
+    return excess / n_columns, math.sqrt(squared_error) / n_columns
