@@ -204,15 +204,17 @@ def test_no_tag_counts_its_hits_as_refined_while_there_is_no_cell():
 
 
 def test_the_limits_of_all_frames_allow_for_a_tag_whose_frames_are_missing(chances):
+    chances[:] = 0.2
     hutch = tagged_hutch(ALTERNATE)
 
     async def story():
         await asyncio.sleep(4)
         hutch.unsent = lambda frames: frames % 2 == 1
+        await asyncio.sleep(1)
         chances[hutch.captured | 1 :: 2] = 0.9
-        hutch.change()
-        await asyncio.sleep(6)
+        hutch.change(tagging=ALTERNATE)
+        await asyncio.sleep(20)
         rate = hutch.seen.results[1].edge.hit_rate
-        assert rate.low < 0.06 / 2 < (0.06 + 0.9) / 2 < rate.high
+        assert rate.low < 0.2 / 2 < (0.2 + 0.9) / 2 < rate.high
 
     hutch.run(story)
