@@ -42,3 +42,12 @@ and such a result is replaced at the next commit anyway.
 A final result may correct its hits downwards, so its hits do not enter the order. `lost_frames` and `no_jet` of a window used to come from the first argument in a tie. They now rise like its hits.
 
 `result_above` remains for a ledger's own new result, whose figures must win. `_says_all` in the checkpointer remains too, since it compares a result with entries, not with another result.
+
+## The seeded simulation
+
+Seeds from 3000000 make all but the newest three epochs old. They silence any two edge nodes while the ledgers, and sometimes the store, start empty.
+They also cut a leader off just as late frames arrive. A viewer asks every API process for every epoch after each step.
+
+With the ledger and the API of 0.7.0, seed 3000001 found an outdated old epoch (N3122), and 3000002 and 3000003 found final hit rates that changed (N3120). None of the three showed N3121.
+With the fixes, about ten seeds were run, where 500 were wanted, since one takes two minutes of a core. One found the crash that N3120 describes.
+Seed 3000007 failed a later check of handovers, since a ledger that has stood down is not given the lease for 30 s. So these faults now come last, which changes what each seed does. The runs on 0.7.0 were before that.

@@ -10,6 +10,7 @@ from beamloop.sim.seeded.changes import CHANGES_FROM
 from beamloop.sim.seeded.faults import ROWS_FROM
 from beamloop.sim.seeded.gateways import GATEWAY_SEEDS
 from beamloop.sim.seeded.machines import MACHINES_FROM
+from beamloop.sim.seeded.old_epochs import OLD_EPOCH_SEEDS
 from beamloop.sim.seeded.run import HARSH_FROM
 from beamloop.sim.seeded.sweep import failures_of
 
@@ -22,6 +23,7 @@ SEEDS += range(ROWS_FROM, ROWS_FROM + 3)  # The edge may lack network or disk. I
 SEEDS += [ROWS_FROM + 11]  # A node dies and is retired while its partner is still writing.
 SEEDS += [7100193]  # Every archive node comes back empty after the edge has repaired archived batches.
 SEEDS += [GATEWAY_SEEDS[1]]  # The gateway fails, and its counter gains.
+SEEDS += [OLD_EPOCH_SEEDS[2]]  # Ledgers start empty while two edge nodes are silent.
 SEEDS += [570011]  # The counter forgets a series whose last frame is never sent.
 
 

@@ -1,6 +1,7 @@
 """A viewer that keeps asking any API process for every epoch and its windows, and notes whatever goes back."""
 
 import asyncio
+import math
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import NoReturn
@@ -9,6 +10,7 @@ import msgspec
 
 from beamloop.api.feed import Feed
 from beamloop.errors import Unreachable
+from beamloop.ledger.publishing.published_high_water import Standing
 from beamloop.model.results import Result, Window
 from beamloop.sim.checks.record import Json
 from beamloop.sim.virtual import World
@@ -69,8 +71,11 @@ def _steps_back(old: Result, old_windows: list[Window], new: Result, windows: li
         yield f"its version fell from {old.version} to {new.version}"
     if old.end_frame not in (None, new.end_frame) or old.first_frame != new.first_frame:
         yield "a boundary moved"
-    if old.state == "final" and old.edge.hit_rate and new.edge.hit_rate is None:
-        yield "its final hit rate was erased"
+    if old.state == "final" and (rate := old.edge.hit_rate):
+        if new.edge.hit_rate is None:
+            yield "its final hit rate was erased"
+        elif Standing.of(old) == Standing.of(new) and not math.isclose(rate.value, new.edge.hit_rate.value):
+            yield f"its final hit rate went from {rate.value} to {new.edge.hit_rate.value} with the same counts"
     if old.state == "final" and old.verdict.against is not None and new.verdict.against is None:
         yield "its final verdict was erased"
     by_second = {window.second: window for window in windows}

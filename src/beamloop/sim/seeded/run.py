@@ -257,12 +257,6 @@ class _Run:
             self._stuck.append("a command was never decided")
         await self._within(RECOVERY_S, "results stayed stale", self._fresh)
         if not self._stuck:
-            await self._old_epochs.alone(
-                partial(
-                    self._within, RECOVERY_S, "results stayed stale after a fault of old epochs", self._fresh
-                )
-            )
-        if not self._stuck:
             await self._gateway.alone()
             await self._blindness.alone(self._fresh)
             await self._outages.alone(self._changes.keepers())
@@ -272,6 +266,12 @@ class _Run:
         if not self._stuck:
             await self._upgrades.alone(
                 partial(self._within, RECOVERY_S, "results stayed stale after an upgrade", self._fresh)
+            )
+        if not self._stuck:  # Last, since a ledger that has stood down is no standby for the next 30 s.
+            await self._old_epochs.alone(
+                partial(
+                    self._within, RECOVERY_S, "results stayed stale after a fault of old epochs", self._fresh
+                )
             )
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
