@@ -6,6 +6,7 @@ import asyncio
 import json
 from contextlib import closing
 
+import msgspec
 import pytest
 from playwright.sync_api import expect
 
@@ -13,14 +14,25 @@ import beamloop
 from beamloop.adapters.export.logbook import logbook_html, read_logbook
 from beamloop.adapters.snapshot import Snapshot
 from beamloop.api.agent_record import read_head
+from beamloop.api.conditions import past
+from beamloop.api.conditions.documents import Event
 from beamloop.api.logbook.commands import CommandEntries
-from beamloop.api.logbook.entries import of_turns_by_hand
+from beamloop.api.logbook.entries import Entry, in_order, of_turns_by_hand
+from beamloop.api.logbook.old_turns import OldTurns
 from beamloop.api.trials.trial_runner import TrialRunner
+from beamloop.config.cluster import Node
+from beamloop.control import steering
 from beamloop.control.agent import packing
+from beamloop.control.epoch_map import map_writes
+from beamloop.control.log.contents import SEQUENCE_KEY
 from beamloop.control.store import open_store
 from beamloop.errors import InputError
+from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.epochs import Epoch
 from beamloop.net.real import RealHost
-from tests.api.support import make_result, wait_until
+from beamloop.sim.store import run_store
+from beamloop.sim.virtual import World
+from tests.api.support import make_cluster, make_result, wait_until
 from tests.api.test_client_steering import run  # noqa: F401 (a fixture)
 from tests.control.bench import Bench
 from tests.control.test_long_history import restart
@@ -58,8 +70,64 @@ def test_a_turn_by_hand_is_a_change_by_nobody():
     turned = make_result(
         warnings=("ice: Much.", "readback: jet_um was changed to 5 by hand."), began_unix_s=9.0
     )
-    [entry] = of_turns_by_hand([make_result(), turned])
+    [entry] = of_turns_by_hand([make_result(), turned]).values()
     assert (entry.unix_s, entry.by, entry.text) == (9.0, "", "jet_um was changed to 5 by hand.")
+
+
+def decided(number, unix_s, epoch=0, **fields):
+    command = Command(f"c{number}", epoch, **fields)
+    decision = Decision(
+        number, command, "", Reply("accepted", command.id), "settled", command.set, unix_s=unix_s
+    )
+    return {steering.command_key(command.id): msgspec.json.encode(decision)}
+
+
+def test_moves_and_turns_by_hand_keep_their_order_while_the_clocks_go_backwards():
+    moves = decided(1, 90.0, 0, set={"jet_um": 1}) | decided(2, 30.0, 4, set={"jet_um": 3})
+    asyncio.run((commands := CommandEntries()).take(moves))
+    turns = {4: Entry(60.0, "change", "Turned to 2."), 8: Entry(10.0, "change", "Turned to 4.")}
+    assert [it.text[-2] for it in in_order(commands.entries(turns), [])] == list("1234")
+
+
+def in_stores(contents, ask):
+    """Each is what one store node has on its disk."""
+    nodes = [Node(f"store{n}", "store", f"store{n}:1") for n in range(len(contents))]
+    world = World(0)
+
+    async def whole():
+        for node, entries in zip(nodes, contents, strict=True):
+            world.start(node.name, lambda host, node=node: run_store(host, make_cluster([node]), node))
+            await asyncio.sleep(1)
+            with closing(open_store(world.host(f"to-{node.name}"), make_cluster([node]))) as store:
+                await store.commit({}, entries)
+        return await ask(world.host("reader"), make_cluster(nodes))
+
+    return world.run(whole())
+
+
+def report_of(*contents):
+    entries = in_stores(contents, lambda host, cluster: read_logbook(Snapshot(host, cluster, None, {})))
+    return [it.text for it in entries]
+
+
+def test_the_report_reads_the_store_node_that_is_furthest_on_although_it_holds_less():
+    stale = decided(1, 1.0, note="x" * 900) | {SEQUENCE_KEY: b"1"}
+    assert report_of(stale, decided(2, 2.0, note="The last.") | {SEQUENCE_KEY: b"2"}) == ["The last."]
+
+
+def test_the_report_has_each_condition_that_has_not_ended_once():
+    ongoing = msgspec.json.encode([Event("not_saving", 5.0, 0.0, "Not saved"), Event("ice", 1.0, 0.0, "Ice")])
+    entries = {past.ONGOING_PREFIX + name: ongoing for name in "ab"}
+    entries[f"{past.EVENT_PREFIX}1/ice/c"] = msgspec.json.encode(Event("ice", 1.0, 2.0, "Ice"))
+    ended, not_ended = report_of(entries)
+    assert ended.startswith("Ice, until") and not_ended == "Not saved, and that has not ended."
+
+
+def test_a_turn_by_hand_is_found_in_the_map_after_its_result_has_left_the_store():
+    epochs = [Epoch(n, "steady", 1, n, n + 1, {}, frame_times=((n, 1000.0 + n),)) for n in range(120)]
+    epochs[110] = msgspec.structs.replace(epochs[110], warnings=("readback: x was changed to 5 by hand.",))
+    turns = in_stores([map_writes(epochs, None)], lambda *it: OldTurns(open_store(*it)).before(115))
+    assert turns == {110: Entry(1110.0, "change", "x was changed to 5 by hand.")}
 
 
 def test_the_terminal_shows_who_changed_what_and_why_among_notes_and_conditions(hutch, run, monkeypatch):
@@ -117,3 +185,30 @@ def test_the_page_adds_a_note_once_though_its_answer_is_lost_and_keeps_the_reaso
     expect(page.locator("#entries :is(.note, .change) td:last-child")).to_have_text(
         ["<b>new nozzle</b>", "Set jet_um to 5. Why: it drifted"]
     )
+
+
+@pytest.mark.system
+def test_the_page_refuses_a_pasted_text_that_is_too_long_and_cuts_none(hutch, page):
+    page.goto(hutch.urls[0])
+    expect(page.locator("#title")).to_have_text("First setting")
+    page.fill("[name=jet_um]", "5")
+    for field in map(page.locator, ("#note", "#why")):
+        field.focus()
+        page.keyboard.insert_text("x" * 2000)
+        field.press("Enter")
+        expect(field).to_have_value("x" * 2000)
+        assert "2,000 characters" in field.evaluate("(it) => it.validationMessage")
+    page.fill("#note", "x" * 1000)
+    page.press("#note", "Enter")
+    expect(page.locator("#note-reply")).to_have_text("The note is saved.")
+    page.locator("#entries").evaluate("(table) => table.scrollIntoView()")
+    expect(page.locator("#entries :is(.note, .change) td:last-child")).to_have_text(["x" * 1000])
+
+
+@pytest.mark.system
+def test_the_page_says_where_the_older_entries_are(beamline, page):
+    entries = [Entry(1.7e9 + n, "note", f"Well {n}.") for n in range(50)]
+    page.route("**/logbook", lambda route: route.fulfill(body=msgspec.json.encode(entries)))
+    page.goto(beamline.urls[0])
+    page.locator("#entries").evaluate("(table) => table.scrollIntoView()")
+    expect(page.locator("#entries tr").last).to_contain_text("beamloop log --last 0")

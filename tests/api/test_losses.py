@@ -12,6 +12,7 @@ from beamloop.api.conditions.documents import Event, Loss
 from beamloop.api.documents import NodeReport
 from beamloop.control.agent.counter.counting import NOTHING_SAVED
 from beamloop.control.store import open_store
+from beamloop.net.restarts import Restart
 from tests.api.night import CLUSTER, RATE_HZ, Night
 from tests.api.situations import situation_of
 from tests.api.support import make_result
@@ -88,6 +89,22 @@ def test_the_whole_loss_is_told_once_although_no_process_watched(away):
         night.world.start("b")
         await asyncio.sleep(10)
         assert await losses(night, "a") == await losses(night, "b") == []
+
+    night.run(story)
+
+
+def test_a_process_that_starts_at_the_end_of_a_loss_tells_of_no_second_outage():
+    night = Night()
+
+    async def story():
+        for name in "ab":
+            night.world.kill(name)
+        await lose(night, 20)
+        await asyncio.sleep(3)
+        night.restarts = (Restart(1.0, True),)
+        night.world.start("a")
+        await asyncio.sleep(20)
+        assert await losses(night) == [Loss(2000, 0)]
 
     night.run(story)
 

@@ -6,6 +6,7 @@ becomes an outage of its own.
 
 import logging
 from bisect import bisect_right
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -31,6 +32,7 @@ class Losses:
         """Returns whether frames have gone missing. `is_up_to_date`: the result has every frame captured so far."""
         news = self._gaps.follow(current)
         self._take_in(news, unix_s)
+        self._join_neighbours()
         for outage in self._past.joined:
             if span := outage.event.span:
                 if span.end is None and is_up_to_date:
@@ -55,15 +57,22 @@ class Losses:
         loss = replace(loss, uncounted=loss.uncounted or span.unwatched)
         return loss if told or loss != Loss(0, 0) or gaps.has_all_in(start, end) else None
 
+    def _stretches(self) -> list[tuple[Place, Place, Joined]]:
+        """The outages whose frames are known, in the order of those."""
+        spans = ((it.event.span or Span(), it) for it in self._past.joined)
+        known = ((span.start, span.end, it) for span, it in spans if span.start and span.end)
+        return sorted(known, key=lambda it: it[:2])
+
+    def _join_neighbours(self) -> None:
+        """A process that starts during a loss sees only its end, which is no outage of its own."""
+        for (start, end, earlier), (next_start, next_end, later) in pairwise(self._stretches()):
+            if not earlier.event.details and self._goes_on(earlier, start, end, next_start):
+                span = replace(earlier.event.span or Span(), end=next_end)
+                if next_start < next_end and not self._past.is_acknowledged(later):
+                    self._past.revise(earlier, replace(earlier.event, span=span))
+
     def _take_in(self, gaps: list[Gap], unix_s: float) -> None:
-        stretches: list[tuple[Place, Place, Joined]] = sorted(
-            (
-                (span.start, span.end, it)
-                for it in (self._past.joined if gaps else ())
-                if (span := it.event.span) and span.start and span.end
-            ),
-            key=lambda it: it[:2],
-        )
+        stretches = self._stretches() if gaps else []
         grown: dict[Place, Joined] = {}
         for gap in gaps:
             place, at_s = bisect_right(stretches, gap.start, key=lambda it: it[0]), gap.unix_s or unix_s
@@ -72,7 +81,7 @@ class Losses:
                 began, ended, before = stretches[place - 1]
                 if gap.start < ended:
                     continue
-                if self._goes_on(before, began, ended, gap):
+                if self._goes_on(before, began, ended, gap.start):
                     start, outage, place = began, before, place - 1
                     del stretches[place]
             event = outage.event
@@ -83,9 +92,9 @@ class Losses:
         for outage in grown.values():
             self._past.revise(outage, outage.event)
 
-    def _goes_on(self, outage: Joined, start: Place, end: Place, gap: Gap) -> bool:
+    def _goes_on(self, outage: Joined, start: Place, end: Place, later: Place) -> bool:
         return (
             self._gaps.run_at(start) is not None
-            and self._gaps.are_within(ONE_OUTAGE_WITHIN_S, end, gap.start)
+            and self._gaps.are_within(ONE_OUTAGE_WITHIN_S, end, later)
             and not self._past.is_acknowledged(outage)
         )

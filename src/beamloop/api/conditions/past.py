@@ -95,6 +95,19 @@ def events_among(entries: Mapping[str, bytes]) -> list[Event]:
     return [it.event for it in joined(stored)]
 
 
+def ongoing_among(entries: Mapping[str, bytes]) -> list[Event]:
+    """What the processes last noted as going on, once for each code, unless another process has seen it end."""
+    ended = {it.code: it.until_unix_s for it in sorted(events_among(entries), key=lambda it: it.until_unix_s)}
+    noted = (
+        event
+        for key, value in entries.items()
+        if key.startswith(ONGOING_PREFIX)
+        for event in msgspec.json.decode(value, type=list[Event])
+        if event.since_unix_s >= ended.get(event.code, 0.0)
+    )
+    return list({it.code: it for it in sorted(noted, key=lambda it: -it.since_unix_s)}.values())
+
+
 class Past:
     """Writes wait in memory while the store is away. Events that a store has lost are put back."""
 

@@ -1,10 +1,12 @@
 """The logbook's entries that come from the decided commands, as the control store holds them."""
 
 import asyncio
+import math
+from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from beamloop.api.logbook.entries import Entry
+from beamloop.api.logbook.entries import Entry, time_of
 from beamloop.api.wording.wording import clock_time, epochs_text, knob_value
 from beamloop.config.instrument import RELOAD
 from beamloop.control import steering
@@ -33,13 +35,30 @@ class CommandEntries:
 
     def __init__(self) -> None:
         self._plain: dict[int, Entry] = {}  # By the decision's number.
+        self._moved_from: dict[int, int] = {}  # By the same number: the epoch that a move has ended.
         self._trials: dict[str, _Trial] = {}
         self._highest = 0
         self._turn = asyncio.Lock()
 
-    def entries(self) -> list[Entry]:
+    def entries(self, turns: Mapping[int, Entry] | None = None) -> list[Entry]:
+        """In the order of the decisions. The `turns` by hand, by their epochs, go between the right moves."""
         found = self._plain | {trial.first.number: trial.entry() for trial in self._trials.values()}
-        return [found[number] for number in sorted(found)]
+        moved_from = self._moved_from | {
+            it.first.number: it.first.command.epoch for it in self._trials.values()
+        }
+        waiting, backwards = sorted((turns or {}).items()), deque[Entry]()
+        moves = sorted(moved_from)
+        for number in sorted(found, reverse=True):
+            epoch = moved_from[moves[-1]] if moves else -math.inf  # Of the last move up to this decision.
+            is_move = bool(moves) and moves[-1] == number
+            while waiting and waiting[-1][0] > epoch:
+                if not is_move and time_of(waiting[-1][1]) < time_of(found[number]):
+                    break
+                backwards.appendleft(waiting.pop()[1])
+            backwards.appendleft(found[number])
+            if is_move:
+                moves.pop()
+        return [*(entry for _, entry in waiting), *backwards]
 
     async def take(self, stored: Mapping[str, bytes]) -> None:
         """Other tasks get their turn after each bucket, since there may be 100,000 decisions."""
@@ -65,6 +84,9 @@ class CommandEntries:
                 for decision in newest:
                     self._add(decision)
             self._plain = {number: self._plain[number] for number in sorted(self._plain)[-kept:]}
+            self._moved_from = {
+                number: it for number, it in self._moved_from.items() if number in self._plain
+            }
             self._trials = dict(sorted(self._trials.items(), key=lambda it: it[1].last.number)[-kept:])
 
     def _add(self, decision: Decision) -> None:
@@ -83,6 +105,8 @@ class CommandEntries:
             text = f"{_change(decision)}. {decision.failure}".strip()
             why = command.leave_out.note if command.leave_out else command.note
             self._plain[number] = Entry(decision.unix_s, "change", text, command.by, why)
+            if command.set or command.step:
+                self._moved_from[number] = command.epoch
 
 
 def _change(decision: Decision) -> str:

@@ -1,14 +1,24 @@
 // The logbook: notes, who changed what and why, and what went wrong. A note is a command, so a retry never doubles it.
 
 import { sender } from "./commands.js";
-import { byId, clockTime, element, inView, setText } from "./page.js";
+import { byId, clockTime, count, element, inView, setText } from "./page.js";
 import { askForToken, get, now, post } from "./server.js";
 
 const REFRESH_S = 5;
+const ENTRIES_SHOWN = 50;
+const LONGEST_NOTE = 1000;
 
 let unsaved = null; // The note that has no answer yet. It keeps its id.
 let listed = "";
 let dueAt = 0;
+
+// The browser then refuses to send the form, and says why. `maxlength` would cut a pasted text in silence.
+for (const field of [byId("note"), byId("why")]) {
+  field.addEventListener("input", () => {
+    const length = [...field.value.trim()].length;
+    field.setCustomValidity(length > LONGEST_NOTE ? `This text has ${count(length)} characters, and a note can have ${count(LONGEST_NOTE)}. Shorten or split it.` : "");
+  });
+}
 
 byId("add-note").addEventListener("submit", async (event) => {
   event.preventDefault();
@@ -31,5 +41,6 @@ export async function refreshLogbook() {
   if (listed === (listed = JSON.stringify(entries))) return;
   const row = ({ unix_s, kind, by, text, why }) =>
     element("tr", { className: kind }, ...[clockTime(unix_s, { day: true }), by, why ? `${text} Why: ${why}` : text].map((cell) => element("td", {}, cell)));
-  byId("entries").replaceChildren(...entries.reverse().map(row));
+  const older = element("tr", {}, element("td", { colSpan: 3, className: "quiet" }, "There may be older entries. `beamloop log --last 0` shows all."));
+  byId("entries").replaceChildren(...entries.reverse().map(row), ...(entries.length >= ENTRIES_SHOWN ? [older] : []));
 }
