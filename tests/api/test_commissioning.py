@@ -115,7 +115,12 @@ def test_both_directions_are_watched(to):
 
 
 def test_an_upset_that_follows_every_move_and_outlasts_two_stays_is_not_taken_for_the_level():
-    outcome = commission(JetThatRisesUpset(lambda _: 8.5))
+    class AlwaysUpset(Jet):
+        def _stay(self, number):
+            is_upset = (np.arange(170) * SLICE_S < 8.5) & (number > 0)
+            return self._random.binomial(FRAMES_A_SLICE, self._hit_rate * self._depth**is_upset)
+
+    outcome = commission(AlwaysUpset())
     assert not outcome.holds or outcome.upset_s >= 8.5
 
 
