@@ -111,7 +111,7 @@ CopyFromArchive EarlierBatches EarlierHeld EarlierStock EarlierTaken FetchBatche
 FollowLog Followed Holdings InRange JoinedTables OpenEarlierArchive Probe PullBatches Pulled Pulse StoreRead
 Echo OpenReports ReportSeen TellEarlierArchive _WithBatches
 AskDataSetPlans AskEpochLayout AskEpochRows AskEpochWindows AskIndexedFrames DataSetPlans EpochLayout
-EpochWindows MergedFigures
+EpochWindows MergedFigures AskKeptFile
 """
 
 
