@@ -53,6 +53,22 @@ def test_counting_goes_on_and_the_alarm_names_the_lane_also_after_a_restart(run,
     hutch.run(story)
 
 
+def test_no_lane_is_blamed_for_a_run_that_may_have_begun_since_the_agent_fell_silent():
+    hutch = Hutch(ledgers=1)
+
+    async def never(*_):
+        await asyncio.Event().wait()
+
+    async def story():
+        hutch.store.commit = never
+        await asyncio.sleep(0.6)
+        await hutch.log.save(from_lane(5, np.arange(100), run=2))
+        await asyncio.sleep(1)
+        assert not [it for it in await alarms_of(hutch) if it.startswith("identity: ")]
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("restart", [False, True])
 def test_frames_that_were_set_aside_count_when_the_map_reaches_them(restart):
     hutch, early = Hutch(ledgers=1), np.arange(5000, 12_000)

@@ -11,6 +11,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.epoch_pages import ChangedEpochs
+from beamloop.control.instrument import AGENT_WAIT_S
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import BACKLOG_EPOCHS_A_FOLD, Changes, EpochJoin
@@ -176,9 +177,12 @@ class LedgerState:
         return UNKNOWN_AGE_S
 
     def stray_alarms(self) -> tuple[str, str]:
-        """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind."""
+        """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind.
+
+        A counter that has waited in vain for an agent gives runs itself, of which an older watermark knows nothing.
+        """
         ahead = ""
-        if (mark := self._watermark_within(READ_LATELY_S)) and mark.lag_s < READ_LATELY_S:
+        if (mark := self._watermark_within(AGENT_WAIT_S)) and mark.lag_s < READ_LATELY_S:
             margin = round(PLAUSIBLE_AHEAD_S * self.join.grid.rate_hz)
             ahead = self.join.alarm_ahead(Place(mark.run, mark.captured + margin))
         return ahead, self.join.aside.alarm_passed()
