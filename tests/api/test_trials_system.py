@@ -240,3 +240,21 @@ def test_a_quick_trial_goes_back_if_its_process_is_killed_and_the_next_keeps_wha
     assert (report["ending"], report["gave_more"], report["kept"]) == ("gave_more", "new", "new")
     assert report["verdict"]["yield"] == "undecided"
     assert_rests_as_reported(ana, ended(ana))
+
+
+def test_the_page_calls_nothing_better_for_beating_a_stay_of_a_stopped_trial(demo, ana, page):
+    def leaves_the_new_setting():
+        now = ana.current()
+        return now.kind == "transition" and now.targets == {"jet_um": HOME["jet_um"]}
+
+    while True:  # On a busy machine the stop may come too late.
+        press_try(page, demo, ana, "-50")
+        wait_until(leaves_the_new_setting)
+        page.click("#stop")
+        if (trial := ended(ana)).kept == "other":
+            break
+        ana.wait_for_move(ana.steer(HOME, epoch=trial.epoch))
+        next(it for it in ana.follow() if not it.edge.stale)
+    expect(page.locator("#where")).to_contain_text(f"epoch {trial.epoch} ")
+    expect(page.locator("#title")).to_have_text("No verdict")
+    assert ana.epoch(trial.epoch).verdict.against is None

@@ -52,7 +52,7 @@ def headline(result: Result) -> Headline:
     if is_of_a_trial(result):
         title = "Kept by a trial" if has_won(result.cause) else "Set by a trial"
         return Headline("undecided", title, "the trial's report says why", of_trial=True)
-    if verdict.against is None:
+    if verdict.against is None and not verdict.headline:
         return Headline("undecided", "First setting", "change a knob to see whether it helps")
     tone: Tone = verdict.yield_ if result.indexing.has_cell else verdict.hit_rate
     if {verdict.yield_, verdict.resolution} == {"better", "worse"}:

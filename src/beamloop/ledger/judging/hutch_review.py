@@ -174,7 +174,7 @@ class HutchReview:
             shown = of_centre
         else:
             self._review.uphold(number, last or Verdict())
-            found = Verdict() if against is None else self._review.verdict(number, against)
+            found = of_centre if against is None else self._review.verdict(number, against)
             shown = replace(found, indexer="hutch")
         self.uphold(number, shown)
         return shown

@@ -21,6 +21,7 @@ from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
 from beamloop.model.results import IndexedRate, Interval, JetStep, SoFar, Verdict
+from beamloop.model.trials import command_id, trial_behind
 from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
@@ -48,6 +49,10 @@ WORTH_WEIGHING = 0.05
 UPDATES_PUT_OFF, SLICES_AN_UPDATE, SENT_AN_UPDATE = 10, 2000, 2000
 UPDATE_S = 0.05  # The usual time between updates. Rarer ones count by their time.
 SHOWN_STEPS = 8
+AFTER_A_STAY = Verdict(
+    headline="No verdict: the knobs came here from a short stay of a trial",
+    detail="Nobody chose that setting. To judge this one, compare this epoch with the one from before the trial.",
+)
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -202,11 +207,20 @@ class VerdictState:
         )[-SHOWN_STEPS:]
 
     def own_verdict(self, number: int) -> Verdict:
-        """Against the last steady epoch before it that had any beam and jet. Also for a retired epoch."""
+        """Against the last steady epoch before it that had any beam and jet. Also for a retired epoch.
+
+        There is none against a stay of a trial, since beating that says nothing of the setting that its user had.
+        """
         self.evidence(number)
         against = self._history.reference_of(number) if self._history.is_steady(number) else None
-        self._history.standing[number] = Verdict() if against is None else self.verdict(number, against)
-        return self._history.standing[number]
+        if against is None:
+            verdict = Verdict()
+        elif self._history.is_stay_of_a_trial(against, number):
+            verdict = AFTER_A_STAY
+        else:
+            verdict = self.verdict(number, against)
+        self._history.standing[number] = verdict
+        return verdict
 
     def verdict(self, number: int, against: int) -> Verdict:
         self.evidence(max(number, against))
@@ -414,7 +428,13 @@ class VerdictState:
             bool(totals["usable"]),
             epoch.setting,
             epoch.waits or {},
+            _leaves_a_stay(epoch.cause),
         )
+
+
+def _leaves_a_stay(cause: str) -> bool:
+    """Whether this is a trial's move from one of its own stays. The first leaves the setting that it began from."""
+    return (trial_id := trial_behind(cause)) is not None and cause != command_id(trial_id, 1)
 
 
 def _counts(epoch_entries: SampledEntries) -> tuple[int, int]:

@@ -79,6 +79,7 @@ class Span(msgspec.Struct, frozen=True):
     has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
     setting: dict[str, float | str] = {}
     waits: dict[str, Wait] = {}
+    leaves_a_stay: bool = False  # A trial has opened it, coming from one of its own stays.
 
 
 class Part(NamedTuple):
@@ -108,6 +109,7 @@ class ShiftEvidence:
         self._config = config
         self._steady = store.numbers(f"{name} steady")
         self._with_frames = store.numbers(f"{name} with frames")  # Those of them whose span does not deny it.
+        self._after_stays = store.numbers(f"{name} after stays")  # The epochs with `leaves_a_stay`.
         self._evidence: dict[int, Evidence] = {}  # Until it is packed.
         self._packed: MutableMapping[int, bytes] = store.mapping(f"{name} evidence", bytes, UNPACKED_EPOCHS)
         # Of a superseded version, for its lessons, until the epoch is packed with the outcomes of the new one.
@@ -132,6 +134,8 @@ class ShiftEvidence:
             return
         if span.steady and known is None:
             self._steady.add(number)
+        if span.leaves_a_stay:
+            self._after_stays.add(number)
         self.spans[number] = span
         self._with_frames.mask(number + 1)[number] = span.steady and span.has_frames is not False
         counters, state = self._counters.rows(1)[0], self._note_change(number)
@@ -299,6 +303,10 @@ class ShiftEvidence:
         if against is not None and self._successor_of(against) == number:
             return self._last_with_frames(against)
         return against
+
+    def is_stay_of_a_trial(self, earlier: int, later: int) -> bool:
+        """Whether a trial has both come to the earlier epoch and left it, by the time of the later one."""
+        return (left := self._after_stays.after(earlier)) is not None and left <= later
 
     def _successor_of(self, number: int) -> int | None:
         """The epoch that is judged on this one's move too, since this one ended just after it without another move."""
