@@ -5,7 +5,7 @@ import pytest
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.verdicts.shift.shift_evidence import ShiftEvidence, Span
-from tests.ledger.entries_by_epoch import calm_review, finished
+from tests.ledger.entries_by_epoch import Hand, calm_review, finished, flags
 
 STAY_S = 15.0
 
@@ -83,3 +83,14 @@ def test_one_sharper_setting_is_the_best_of_many_that_are_retired():
         finished(review, number, 0.2, resolution_a=1.5 if number == 17 else 2.0, seconds=2)
         review.retire(number)
     assert review.best(range(60)) == 17
+
+
+def test_an_old_stay_is_not_the_best_once_its_setting_has_lost_a_move():
+    """The jet has faded since the first stay, which has by far the highest yield."""
+    review = calm_review()
+    for number, (jet_um, hits) in enumerate([(0.0, 0.4), (0.0, 0.1), (5.0, 0.25)]):
+        hand = Hand(review, number, number * 1_000_000, setting={"jet_um": jet_um})
+        found = hand.capture(flags(hits, 4, number))
+        hand.answer(found)
+    assert review.own_verdict(2).yield_ == "better"
+    assert review.best(range(3)) == 2

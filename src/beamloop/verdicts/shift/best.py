@@ -1,7 +1,8 @@
 """The one rule for the best setting: the highest yield that is certain, among the settings that no other beats.
 
 A jet that fades gives its highest yield at the first setting, whatever that is worth. So no setting is named while the
-moves themselves put an undecided rival ahead of the one with the highest yield.
+moves themselves put an undecided rival ahead of the one with the highest yield. And an old stay does not compete once
+its setting has lost a later move.
 
 In a long shift, the newest epochs compete, and those with the highest certain yields. A comparison is made only if it
 could end in the rival's favour, and is not made again until something that it rests on has changed.
@@ -150,6 +151,19 @@ class Ranking:
         if len(self._outcomes) > _MOST_OUTCOMES:
             self._outcomes = dict(list(self._outcomes.items())[_MOST_OUTCOMES // 2 :])
         self._victors = with_room(self._victors, field.numbers.max(initial=0) + 1)
+        while len(ranked):
+            unbeaten = yield from self._first_unbeaten(ranked, field, shift)
+            best = int(ranked[0]) if unbeaten is None else unbeaten
+            if (loser := (yield from self._later_loser(best, field, shift))) is None:
+                is_in_doubt = unbeaten is not None and (
+                    yield from self._is_in_doubt(best, ranked, field, shift)
+                )
+                return None if is_in_doubt else best
+            yield len(ranked)
+            ranked = ranked[[it >= loser or not shift.is_same_setting(it, best) for it in ranked.tolist()]]
+        return None
+
+    def _first_unbeaten(self, ranked: Table, field: Field, shift: Shift) -> Search:
         competes = np.zeros(len(self._victors) + _FIRST_TRIED, bool)
         competes[ranked] = True
         for some in _in_parts(ranked):
@@ -163,10 +177,22 @@ class Ranking:
                     continue
                 near = (number + _NEAR)[competes[number + _NEAR]]
                 if not (yield from self._is_beaten(number, [near, *_in_parts(ranked)], field, shift)):
-                    return (
-                        None if (yield from self._is_in_doubt(number, ranked, field, shift)) else int(number)
-                    )
-        return int(ranked[0]) if len(ranked) else None
+                    return int(number)
+        return None
+
+    def _later_loser(self, number: int, field: Field, shift: Shift) -> Search:
+        """The newest later stay at its setting that is beaten by the stay just before or after it, at another."""
+        later = field.numbers[field.numbers >= number][::-1]
+        stays, rivals = np.stack([later[:-1], later[1:]], axis=1), np.stack([later[1:], later[:-1]], axis=1)
+        may_lose = self._could_win(rivals.ravel(), stays.ravel(), field) & (stays.ravel() > number)
+        for stay, rival in zip(
+            stays.ravel()[may_lose].tolist(), rivals.ravel()[may_lose].tolist(), strict=True
+        ):
+            yield 1
+            is_move = shift.is_same_setting(stay, number) and not shift.is_same_setting(rival, number)
+            if is_move and (yield from self._outcome(rival, stay, shift)) == "wins":
+                return int(stay)
+        return None
 
     def _is_beaten(
         self, number: int, parts: list[Table], field: Field, shift: Shift
