@@ -16,7 +16,7 @@ from beamloop.api.client.transport import Transport
 from beamloop.cli.main import main
 from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Refused, Unreachable
-from beamloop.model.results import Advice
+from beamloop.model.results import Advice, Verdict
 from beamloop.model.trials import Trial, TrialRequest, Tuning
 from tests.api.hutch import KNOBS
 from tests.api.support import wait_until
@@ -476,6 +476,45 @@ def test_the_verdict_on_a_move_between_two_series_is_that_of_the_first_frames(hu
     result = ana.wait_for_verdict(timeout_s=20)
     assert (result.cause, result.verdict.yield_) == ("restart", "better")
     assert ana.wait_for_verdict(timeout_s=20).epoch == result.epoch
+
+
+def test_the_verdict_on_a_move_is_taken_from_the_series_that_takes_it_over(hutch, ana):
+    first = wait_until(lambda: (it := ana.current()).edge.coverage.captured and it)
+
+    def shown(result):
+        """As the ledger does it, if the move's own series ends at once."""
+        if result.setting["jet_um"] != 5:
+            return result
+        call = "undecided" if result.run == first.run else "better"
+        return replace(result, verdict=Verdict(first.epoch, yield_=call, held_s=0.3, wait_s=4.5))
+
+    hutch.shown = shown
+    ana.wait_for_move(ana.steer(jet_um=5))
+    wait_until(
+        lambda: (
+            (it := ana.current()).kind == "steady" and it.setting["jet_um"] == 5 and it.edge.coverage.captured
+        )
+    )
+    hutch.instrument.disarm()
+    threading.Timer(0.5, hutch.instrument.arm).start()
+    result = ana.wait_for_verdict(timeout_s=20)
+    assert (result.cause, result.verdict.yield_) == ("restart", "better")
+
+
+def test_a_bare_confirmation_is_refused_while_it_could_mean_a_knob_or_a_lost_agent(
+    hutch, ben, run, monkeypatch
+):
+    monkeypatch.setattr("beamloop.cli.steer._lost_agents", lambda _: ("agent1",))
+    ben(nozzle_um=75)
+    for words in [], ["agent1=off"]:
+        code, said = run("steer", "--confirm", *words)
+        assert (code, "--confirm agent1=off" in said, "--confirm nozzle_um=75" in said) == (1, True, True)
+    assert hutch.map.current.kind == "transition"
+    assert run("steer", "--confirm", "nozzle_um=75")[0] == 0
+    assert hutch.settled().setting["nozzle_um"] == 75
+    wait_until(lambda: "The last request for a knob is over" in run("steer", "--confirm")[1])
+    # It reaches the agent, which knows of no lost one.
+    wait_until(lambda: "Nothing is waiting to be" in run("steer", "--confirm", "agent1=off")[1])
 
 
 def test_advice_is_on_the_current_epoch_though_a_colleague_has_opened_it(hutch, ana, ben):

@@ -160,6 +160,23 @@ def test_a_rollback_of_the_store_does_not_revive_a_trial(bench, api_too):
     bench.run(story)
 
 
+@pytest.mark.parametrize(("away_s", "kept"), [(0, "old"), (90, "new")])
+def test_a_trial_that_is_lost_with_its_whole_machine_is_found_in_the_agents_record(bench, away_s, kept):
+    async def story():
+        await bench.at_new()
+        for name in (names := ["store0", "agent0", "api"]):
+            bench.world.kill(name)
+        bench.world.wipe("store0")
+        await asyncio.sleep(away_s)
+        for name in names:
+            bench.world.start(name)
+        await asyncio.sleep(0.1)
+        assert await bench.ended() == ("failed", kept)
+        assert bench.trial.reason.startswith("The control store lost it.")
+
+    bench.run(story)
+
+
 def test_a_trial_that_the_store_has_lost_goes_back(bench):
     async def story():
         await bench.at_new()
@@ -250,6 +267,7 @@ def test_a_rejected_command_ends_it_though_its_process_hears_nothing_of_that(ben
         await bench.at_new()
         reply = await bench.send(epoch=0, set={"jet_um": 9.0}, by="ben")
         assert (reply.status, "has ended the trial" in reply.reason) == ("rejected", True)
+        assert "last rested at jet_um=5" in reply.reason and "moved jet_um" not in reply.reason
         assert await bench.ended() == ("interrupted", "new")
         assert (bench.trial.reason, bench.positions) == ("ben sent a command.", [5.0])
 

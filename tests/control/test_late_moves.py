@@ -270,3 +270,16 @@ def test_a_stop_holds_against_an_earlier_move_that_names_a_later_epoch(epoch_end
         assert "sent Stop" in (await bench.send(set={"jet_um": 5.0}, decisions=decisions)).reason
 
     bench.run(story)
+
+
+def test_a_late_stop_says_so_before_the_knobs_lag_has_passed():
+    bench = Bench(more_knobs={"dilution": KnobConfig((0.1, 64.0), lag_s=15.0)})
+
+    async def story():
+        await bench.send(set={"dilution": 8.0})
+        await asyncio.sleep(5)
+        await bench.send(id="stop", stop=True)
+        await asyncio.sleep(2)
+        assert (bench.map.current.kind, (await bench.decision("stop")).too_late) == ("transition", True)
+
+    bench.run(story)

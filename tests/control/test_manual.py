@@ -107,3 +107,38 @@ def test_an_edited_cell_file_opens_an_epoch_and_leaves_earlier_ones_their_cell(t
         assert await restart_with(first) == [first, second, CELL]
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+def test_the_request_has_settled_only_once_the_lag_has_passed(takeover):
+    bench = Bench(more_knobs=NOZZLE)
+
+    async def story():
+        await bench.send(id="ask", set={"nozzle_um": 75.0})
+        await asyncio.sleep(0.1)
+        await bench.send(confirm=True)
+        await asyncio.sleep(0.5)
+        assert (await bench.decision("ask")).state == "started"
+        if takeover:
+            bench.world.kill(await bench.active_agent())
+        await bench.settled(0)
+        assert (await bench.decision("ask")).state == "settled"
+
+    bench.run(story)
+
+
+def test_a_stop_after_the_confirmation_says_that_it_came_too_late():
+    bench = Bench(more_knobs=NOZZLE)
+
+    async def story():
+        for name, fields in {"ask": {"set": {"nozzle_um": 75.0}}, "done": {"confirm": True}}.items():
+            await bench.send(id=name, **fields)
+            await asyncio.sleep(0.1)
+        for name in "stop", "again":
+            await bench.send(id=name, stop=True)
+            await asyncio.sleep(0.1)
+            assert (await bench.decision(name)).too_late
+        assert (await bench.settled(0)).setting["nozzle_um"] == 75
+        assert [(await bench.decision(name)).state for name in ("ask", "done")] == ["settled"] * 2
+
+    bench.run(story)

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from beamloop.control.agent import rules
 from tests.control.bench import Bench
 
 
@@ -72,5 +73,28 @@ def test_of_two_moves_against_one_epoch_only_one_is_carried_over():
         late = {"epoch": seen.number, "across_series": True}
         replies = await asyncio.gather(*(bench.send(step={"jet_um": 1.0}, **late) for _ in range(2)))
         assert sorted(reply.status for reply in replies) == ["accepted", "rejected"]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("first", "status"), [("nothing", "accepted"), ("a turn", "rejected"), ("moves", "rejected")]
+)
+def test_more_armings_than_the_agent_reads_outdate_no_move_and_hide_no_change(first, status, monkeypatch):
+    monkeypatch.setattr(rules, "MAX_EPOCHS_READ", 3)
+    bench = Bench()
+
+    async def story():
+        seen = bench.map.current
+        for jet_um in [5.0, 0.0] * (first != "nothing"):
+            if first == "moves":
+                await bench.change(set={"jet_um": jet_um})
+            else:
+                bench.instrument.turn("jet_um", jet_um)
+                await bench.settled(bench.map.current.number)
+        for _ in range(6):
+            bench.instrument.restart()
+            await asyncio.sleep(2)
+        assert (await bench.send(set={"jet_um": 1.0}, epoch=seen.number, across_series=True)).status == status
 
     bench.run(story)

@@ -53,6 +53,7 @@ class Instrument(msgspec.Struct, frozen=True):
     manual: list[str]  # The knobs that a person sets, and confirms.
     tolerances: dict[str, float] = {}
     lags_s: dict[str, float] = {}
+    thresholds: dict[str, float] = {}  # The cluster file's, which hold in a setting that does not name them.
 
 
 class Sequel(msgspec.Struct, frozen=True):
@@ -66,6 +67,7 @@ class Decisions(msgspec.Struct, frozen=True):
 
     count: int
     stop_age_s: float  # Since the last stop, by the cluster's wall clocks.
+    blockers: tuple[str, ...] = ()  # The lost agents for which moves of EPICS motors wait.
 
 
 class News(msgspec.Struct, frozen=True):

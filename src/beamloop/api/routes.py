@@ -188,7 +188,8 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         """How many commands have been decided. A move or trial that names this count is rejected after a later stop."""
         async with _prompt_store():
             head = await read_head(services.store)
-        return as_json(Decisions(head.decisions, services.host.unix_time() - head.last_stop.unix_s))
+        stop_age_s = services.host.unix_time() - head.last_stop.unix_s
+        return as_json(Decisions(head.decisions, stop_age_s, head.blockers))
 
     @routes.get("/commands/{id:path}", Decision)
     async def command(id: str) -> Response:

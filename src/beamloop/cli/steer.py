@@ -8,7 +8,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -17,7 +17,7 @@ from urllib.parse import quote
 import typer
 import xxhash
 
-from beamloop.api.documents import Instrument
+from beamloop.api.documents import Decisions, Instrument
 from beamloop.api.wording.wording import STOP_CAME_TOO_LATE, setting_text
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
@@ -58,7 +58,8 @@ def steer(
     ] = False,
     stop: Annotated[bool, typer.Option("--stop", help="Halt the move that is under way.")] = False,
     confirm: Annotated[
-        bool, typer.Option("--confirm", help="Say that a manual knob has been set, and to what.")
+        bool,
+        typer.Option("--confirm", help="Say that a manual knob has been set, and to what, or AGENT=off."),
     ] = False,
     why: Annotated[str, typer.Option(help="Your reason, for the logbook.")] = "",
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
@@ -232,7 +233,8 @@ def _see_stop_arrive(client: "Client", reply: Reply) -> None:
             print(f"The stop stands, but a motor may still be moving. {error}", file=sys.stderr)
             raise typer.Exit(EXIT_CODES["unknown"]) from None
         print(
-            "The motors were told to stop, and are not at rest yet. See `beamloop status`.", file=sys.stderr
+            "The motors were told to stop, and the setting has not settled yet. See `beamloop status`.",
+            file=sys.stderr,
         )
     # A stop that is `stopped` has had its place taken by another.
     if decision and decision.failure and decision.failure_code != "stopped":
@@ -242,7 +244,7 @@ def _see_stop_arrive(client: "Client", reply: Reply) -> None:
 
 
 def _is_stopping(stop: Decision) -> bool:
-    return stop.state == "accepted" or (stop.state == "started" and not stop.failure)
+    return not stop.too_late and (stop.state == "accepted" or (stop.state == "started" and not stop.failure))
 
 
 def _decision(client: "Client", command_id: str) -> Decision | None:
@@ -260,12 +262,19 @@ def _request_of(client: "Client", result: "Result") -> Decision | None:
 def _require_request(client: "Client", fitted: Mapping[str, float | str]) -> None:
     """The confirmation is then issued against the epoch that is looked at here."""
     current = client.current()
+    lost = () if fitted and "off" not in fitted.values() else _lost_agents(client)
     if (request := _request_of(client, current)) is None:
-        if fitted:
-            raise Refused("Nothing was confirmed. No knob is waiting to be set by hand.")
+        if fitted and not (lost and fitted == dict.fromkeys(lost, "off")):
+            raise Refused(
+                f"Nothing was confirmed. No knob is waiting to be set by hand. {_on_lost(lost)}".strip()
+            )
+        if lost and not fitted and any(_request_of(client, it) for it in client.epochs(RECENT_EPOCHS)):
+            raise Refused(f"Nothing was confirmed. The last request for a knob is over. {_on_lost(lost)}")
         return
     doubt = ""
-    if not fitted:
+    if lost:
+        doubt = f"{_on_lost(lost)} That has to wait until the request for a knob is confirmed or stopped. "
+    elif not fitted:
         if not (other := _mistaken_for(client, current)):
             return
         doubt = f"The request for {setting_text(other.targets)} is over. "
@@ -274,6 +283,19 @@ def _require_request(client: "Client", fitted: Mapping[str, float | str]) -> Non
             f"Nothing was confirmed. {doubt}What is asked for now is {setting_text(request.targets)}. "
             f"Once that is set, run: beamloop steer --confirm {shlex.join(_as_typed(request.targets))}"
         )
+
+
+def _lost_agents(client: "Client") -> Sequence[str]:
+    """A confirmation that finds no request for a knob says that their machines are off."""
+    decisions: Decisions = client.get("decisions", Decisions)
+    return decisions.blockers
+
+
+def _on_lost(agents: Sequence[str]) -> str:
+    words = " ".join(f"{agent}=off" for agent in agents)
+    return f"To say that a lost agent's machine is off, run `beamloop steer --confirm {words}`." * bool(
+        agents
+    )
 
 
 def _mistaken_for(client: "Client", current: "Result") -> Decision | None:

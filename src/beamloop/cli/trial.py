@@ -1,6 +1,6 @@
 """`beamloop try`: let the present setting and a new one take turns, and stay at the winner."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -8,6 +8,9 @@ from beamloop.cli._options import Json, Url, print_json
 from beamloop.cli.steer import INTERRUPTED, instrument_of, named_knobs, parse_moves
 from beamloop.errors import InputError
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial
+
+if TYPE_CHECKING:
+    from beamloop.api.client.client import Client
 
 CUT_SHORT = 1
 
@@ -103,3 +106,14 @@ def print_trial(state: Trial, as_json: bool) -> None:
         print_json(state)
     else:
         print(*map(printable, state.report), sep="\n")
+
+
+def show_running_trial(client: "Client") -> None:
+    """Says so if a trial, a tune or a hold is driving the motors."""
+    from beamloop.cli._render import plain, show
+
+    newest: Trial | None = client.get("trials/newest", Trial | None)
+    if newest and newest.state == "running":
+        kind = "hold" if newest.request.hold else "tune" if newest.request.tune else "trial"
+        whose = f" of {newest.request.by}" * bool(newest.request.by)
+        show(plain(f"A {kind}{whose} is driving the motors: {newest.report[0]}.", "bold"))

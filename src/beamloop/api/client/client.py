@@ -604,7 +604,7 @@ class Client(ShotCalls):
     def _follow(
         self, epoch: int | None, timeout_s: float, *, or_later: bool = False
     ) -> Generator[tuple[Result, bool], None, None]:
-        """With each result, whether it only stands in for the epoch that will have its setting's first frames.
+        """With each result, whether it only stands in for a later epoch that may yet judge its move.
 
         With `or_later`, the default is the current epoch if that is later than the one after the last move.
         """
@@ -627,9 +627,9 @@ class Client(ShotCalls):
                     if epoch is not None and epoch <= current.epoch and (not result or result.epoch != epoch):
                         raise InputError(f"Epoch {epoch} is a transition, so it gets no verdict.")
                     awaits_frames = False
-                    while epoch is None and result and _is_empty(result):
+                    while epoch is None and result and _has_ended_unjudged(result):
                         later = self._first_steady(result.epoch + 1, current)
-                        if later is None or later.setting != result.setting:
+                        if later is None or not _takes_over(later, result):
                             awaits_frames = later is None
                             break
                         result = later
@@ -647,8 +647,17 @@ class Client(ShotCalls):
         return result
 
 
-def _is_empty(result: Result) -> bool:
-    return result.state != "open" and not result.edge.coverage.captured
+def _has_ended_unjudged(result: Result) -> bool:
+    """Whether it has ended without a frame, or before any verdict on its move could come."""
+    verdict = result.verdict
+    is_early = verdict.held_s < verdict.wait_s and verdict.yield_ == verdict.hit_rate == "undecided"
+    return result.state != "open" and (is_early or not result.edge.coverage.captured)
+
+
+def _takes_over(later: Result, ended: Result) -> bool:
+    """Whether the move to the epoch that has `ended` is judged by this next one, as after a new series."""
+    skips_it = later.verdict.against is not None and later.verdict.against < ended.epoch
+    return later.setting == ended.setting and (skips_it or not ended.edge.coverage.captured)
 
 
 def _aged_since(result: Result, since_s: float) -> Result:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Annotated, NoReturn
@@ -14,6 +15,7 @@ from beamloop.api.guard import decoded_body
 from beamloop.api.routes import ANOTHER_EXPERIMENT
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
+from beamloop.api.trials.lost_trial import LOST, lost_trial
 from beamloop.api.trials.trial_runner import TrialRunner
 from beamloop.api.trials.trial_store import EndRequest
 from beamloop.api.trials.trial_turns import Turns
@@ -35,6 +37,7 @@ log = logging.getLogger(__name__)
 
 OWNER_SILENCE_S = 4.0
 LOOK_EVERY_S = 0.5
+SEEK_LOST_EVERY_S = 2.0
 COUNTED_WITHIN_S = 2.0  # Results that gain no frame for so long show that no trial could be judged.
 HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
 MAX_REASON_CHARS = 1000
@@ -50,6 +53,7 @@ class Trials:
     def __init__(self, services: Services) -> None:
         self._services, self._store = services, services.trial_store
         self._begun: asyncio.Queue[TrialRunner] = asyncio.Queue()  # The store lets only one begin at a time.
+        self._sought_s = -math.inf
 
     async def run(self) -> NoReturn:
         while True:
@@ -58,7 +62,7 @@ class Trials:
                 async with asyncio.timeout(LOOK_EVERY_S):
                     runner = await self._begun.get()
             with suppress(Unreachable):
-                runner = runner or await self._abandoned()
+                runner = runner or await self._abandoned() or await self._lost()
             if runner:
                 await runner.run()
 
@@ -135,15 +139,24 @@ class Trials:
             await store.take_over(trial)
         if not trial or trial.state == "ended" or self._services.host.now() < store.saved_s + OWNER_SILENCE_S:
             return None
-        lost = (
-            "The control store lost it." if store.has_forgotten else "The API process that ran it was lost."
-        )
+        lost = LOST if store.has_forgotten else "The API process that ran it was lost."
         if (
             store.has_forgotten or not trial.request.tune
         ):  # A tune goes on, unless a request to end it may be lost.
             trial = replace(trial, ending=trial.ending or "failed", reason=f"{trial.reason} {lost}".lstrip())
         busy_s = store.busy_s
         owner = await store.take_over(with_report(trial))
+        return self._runner(owner, trial, busy_s) if owner else None
+
+    async def _lost(self) -> TrialRunner | None:
+        host = self._services.host
+        if host.now() < self._sought_s + SEEK_LOST_EVERY_S:
+            return None
+        self._sought_s = host.now()
+        if (trial := await lost_trial(self._services)) is None:
+            return None
+        busy_s = host.now() - max(host.unix_time() - trial.busy_unix_s, 0.0)
+        owner = await self._store.take_over(trial := with_report(trial))
         return self._runner(owner, trial, busy_s) if owner else None
 
     def _runner(self, owner: bytes, trial: Trial, busy_s: float) -> TrialRunner:
@@ -261,9 +274,10 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
     store = services.trial_store
 
     async def known(trial_id: str) -> Trial:
-        if (trial := await store.read(trial_id)) is None:
+        trial = await store.read(trial_id) or await lost_trial(services) or await store.read(trial_id)
+        if trial is None or trial.request.id != trial_id:
             raise HTTPException(404, f"There is no trial with the id {trial_id!r}.")
-        return trial
+        return trial if trial.report else with_report(trial)
 
     def as_of_now(trial: Trial | None) -> Trial | None:
         now = services.feed.held()

@@ -31,6 +31,10 @@ def trial_headline(trial: Trial) -> Headline:
         return Headline(
             "undecided", f"{more} gave more", f"than {less} during this trial{kept}", of_trial=True
         )
+    if _was_stopped(trial):
+        return Headline(
+            "undecided", "Stopped", f"the trial of {new} against {old}{_left_at(trial)}", of_trial=True
+        )
     tone: Tone
     match verdict.yield_, verdict.resolution:
         case "better", "worse":
@@ -59,6 +63,8 @@ def mark_of(trial: Trial | None) -> str:
     tone = trial_headline(trial).tone
     kept = {"old": f"; kept {old}", "new": "; kept it"}.get(trial.kept or "", "")
     words = f"was {'the same' if tone == 'same' else tone}"
+    if _was_stopped(trial):
+        words, kept = "was stopped", _left_at(trial)
     if _ended_quickly(trial):
         words = f"gave {'more' if trial.gave_more == 'new' else 'less'} during a quick trial"
     return f"{'/'.join(trial.new)} {new} {words}{kept}"
@@ -87,6 +93,17 @@ def with_report(trial: Trial, *, since_left: bool = False) -> Trial:
 def _ended_quickly(trial: Trial) -> bool:
     """A quick trial reads no further stay once a setting has given more, whatever then befalls its last move."""
     return trial.request.quick and trial.gave_more is not None
+
+
+def _was_stopped(trial: Trial) -> bool:
+    """Something came in between before there was an answer. So the trial has not chosen where the knobs are."""
+    calls = {trial.verdict.yield_, trial.verdict.resolution}
+    return trial.ending == "interrupted" and calls == {"undecided"} and not _ended_quickly(trial)
+
+
+def _left_at(trial: Trial) -> str:
+    left = setting_text({knob: it for knob, it in trial.setting.items() if knob in trial.new})
+    return f"; left at {left}" * bool(left)
 
 
 def _more_and_less(trial: Trial) -> tuple[str, str]:

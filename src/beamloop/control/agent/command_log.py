@@ -16,7 +16,7 @@ from beamloop.config.detector import Thresholds
 from beamloop.config.instrument import RELOAD
 from beamloop.control.agent import rules
 from beamloop.control.agent.evidence import differing
-from beamloop.control.agent.recent_changes import command_words, who_sent, with_change
+from beamloop.control.agent.recent_changes import command_words, setting_words, who_sent, with_change
 from beamloop.control.agent.state import AgentState, LastStop, Order
 from beamloop.control.agent.trial_lock import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import TURNED_MEANWHILE, Setting
@@ -63,6 +63,15 @@ class CommandLog:
     @property
     def _is_called_off(self) -> bool:
         return self._head.calls_off_move(may_be_sent=self._head.order == self._inherited_order)
+
+    @property
+    def _is_made(self) -> bool:
+        """Whether the change under way is known to be past stopping, though its transition goes on."""
+        head = self._head
+        if (move := head.move) is None:
+            return False
+        is_confirmed = move.command.confirm and bool(move.targets)
+        return move.too_late or is_confirmed or (head.retuning and not head.loading)
 
     @property
     def changed(self) -> bool:
@@ -114,15 +123,15 @@ class CommandLog:
             current = rules.epoch_to_name(command, turn)
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current, code=code_of(error))
             if stored.id == command.id and self._head.trial_lock.is_interrupted_by(stored):
-                reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
                 self._head.trial_lock = self._head.trial_lock.after(stored, self._head.decisions)
+                reply = replace(reply, reason=self._reason_with_the_trials_end(reply, stored))
             if earlier is None and stored.id == command.id:
                 self._log(stored, sender, reply, "rejected", {})
             return reply
         head, self._timed_from, self._first_rest_at = self._head, now, None
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
             head.cell_asked = cell
-        too_late = command.stop and head.retuning and not head.loading
+        too_late = command.stop and self._is_made
         if head.move:
             self._end_move_by(command, sender, head.move)
         if command.confirm and targets:
@@ -139,7 +148,7 @@ class CommandLog:
         else:
             state: Literal["started", "accepted"] = "started" if command.confirm else "accepted"
             decision = self._log(command, sender, reply, state, targets)
-            head.move = replace(decision, too_late=too_late)
+            head.move = self._unwritten[-1] = replace(decision, too_late=too_late)
         words = command_words(decision, head.setting)
         head.recent_changes = with_change(head.recent_changes, ended.number, words)
         return reply
@@ -170,6 +179,7 @@ class CommandLog:
             arrived = not differing(self._config, stopped.targets, values)
             self._finish(stopped, lasting_failure(stopped, arrived=arrived))
             head.move, head.stopped_move = replace(head.move, too_late=arrived), None
+            self._unwritten.append(head.move)  # Its sender must not have to wait for the knobs' lags.
         # The motion after a command's first rest may be a person's, so it gets the whole time limit.
         if self._first_rest_at in (None, since):
             self._first_rest_at, self._timed_from = since, now
@@ -207,6 +217,13 @@ class CommandLog:
         self._start(failure)
 
     def conclude(self, failure: Failure | None) -> None:
+        """The transition has ended."""
+        if request := self._head.confirmed_move:
+            self._finish(request, None)
+        self._head.confirmed_move = None
+        self._end_move(failure)
+
+    def _end_move(self, failure: Failure | None) -> None:
         if move := self._head.move:
             if move.reply.order == self._head.reduction.order:  # It is committed, and so is made in full.
                 failure = None
@@ -233,6 +250,16 @@ class CommandLog:
             raise Rejected("blocked", blocked_notice(head.blockers[0]))
         return targets
 
+    def _reason_with_the_trials_end(self, rejection: Reply, command: Command) -> str:
+        """The usual reason names the trial's last accepted move, which may now never be made."""
+        head, reason = self._head, rejection.reason
+        if rejection.code in ("wrong_epoch", "in_transition") and not command.stop:
+            reason = "A trial was moving the knobs."
+        place = f"They last rested at {setting_words(head.setting)}"
+        if head.move and head.move.targets and not head.calls_off_move():
+            place += f", and are on their way to {setting_words(head.move.targets)}"
+        return f"{reason} {ENDS_A_TRIAL} {place}."
+
     def _check_no_stop_since(self, move: Command) -> None:
         stop = self._head.last_stop
         if stop.has_overtaken(move) or stop.may_have_overtaken(move):
@@ -249,8 +276,11 @@ class CommandLog:
         if command.stop and rules.moves_motors(self._config, move.targets) and not self._head.move_withheld:
             self._start(failure)
             self._head.stopped_move = self._head.move
+        elif command.stop:
+            self._end_move(None if move.command.confirm and move.targets else failure)
         else:
-            self.conclude(failure if command.stop else None)
+            self._start(None)
+            self._head.confirmed_move = self._head.move
 
     def _finish(self, move: Decision, failure: Failure | None) -> None:
         self._unwritten.append(with_failure(replace(move, state="failed" if failure else "settled"), failure))
@@ -318,5 +348,5 @@ def _stopped_by(command: Command, sender: str, move: Decision) -> Failure:
 def blocked_notice(agent: str) -> str:
     return (
         f"EPICS motors stay blocked while {agent} may still send a move. Start that agent again, or make sure "
-        "that its machine is off and run: beamloop steer --confirm"
+        f"that its machine is off and run: beamloop steer --confirm {agent}=off"
     )

@@ -52,6 +52,10 @@ def command_words(decision: Decision, before: Setting) -> str:
     return f"{who} moved {moves_words(before, decision.targets)}"
 
 
+def setting_words(setting: Setting) -> str:
+    return ", ".join(f"{knob}={show(value)}" for knob, value in setting.items())
+
+
 def moves_words(before: Setting, after: Setting) -> str:
     return " and ".join(
         f"{knob} from {show(before.get(knob, 'its default'))} to {show(value)}"

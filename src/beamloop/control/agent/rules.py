@@ -22,7 +22,7 @@ from beamloop.model.trials import trial_behind
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_KNOBS = 32
 LATEST_RETURN_S = 60.0  # After a trial's last turn. By then people have got used to the setting.
-MAX_EPOCHS_CARRIED_OVER = 400  # A move that is older by more is outdated, though nothing has changed.
+MAX_EPOCHS_READ = 400  # For one command. Reading a long history would hold up the agent.
 SILENT_KNOBS = "readback: The knobs do not answer."
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
@@ -42,14 +42,25 @@ class Turn(NamedTuple):
 
 
 def is_unchanged_since(epochs: Sequence[Epoch], number: int) -> bool:
-    """Whether that epoch is steady, and every later one only goes on with its setting, as when a series begins."""
-    if not max(len(epochs) - MAX_EPOCHS_CARRIED_OVER, 0) <= number < len(epochs):
+    """Whether that epoch is steady, and every later one only goes on with its setting, as when a series begins.
+
+    Of a long row only the newest are read. A command or a turn among the others is in `Turn.changes`, and an edited
+    file shows in the epochs that follow.
+    """
+    if not 0 <= number < len(epochs):
         return False
-    seen, later = epochs[number], (epoch for epoch in epochs[number + 1 :] if not epoch.out_of_turn)
+    first = max(number + 1, len(epochs) - MAX_EPOCHS_READ)
+    seen, later = epochs[number], [epoch for epoch in epochs[first:] if not epoch.out_of_turn]
+    if first > number + 1 and _files_of(seen) != _files_of(epochs[-1]):
+        return False
     return seen.kind == "steady" and all(
         epoch.cause in WITHOUT_A_MOVE and not epoch.by_hand and epoch.setting == seen.setting
         for epoch in later
     )
+
+
+def _files_of(epoch: Epoch) -> tuple[object, ...]:
+    return epoch.setup, epoch.cell, epoch.indexing.indexer, epoch.tagging
 
 
 def check_size(command: Command) -> None:

@@ -97,6 +97,7 @@ class AgentState(msgspec.Struct):
     move: Decision | None = None  # The command under way.
     stop_only: tuple[str, ...] = ()  # The knobs that it halts, if it is a stop that is not for all.
     stopped_move: Decision | None = None  # The move that it stops, until the knobs rest and show its outcome.
+    confirmed_move: Decision | None = None  # A request that a person has confirmed, until its lag has passed.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
     # The knobs were silent then. So it is sent only after a commit that clears this, and any agent may give it a stamp.
     move_withheld: bool = False
