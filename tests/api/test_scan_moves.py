@@ -12,6 +12,7 @@ from beamloop.adapters.scans import Verdicts, tune
 from beamloop.api.documents import Instrument
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
+from tests.api.support import make_result
 
 
 class SlowClient:
@@ -26,7 +27,7 @@ class SlowClient:
         pass
 
     def follow(self, timeout_s):
-        yield "a steady epoch"
+        yield make_result()
 
     def withdraw_undecided(self):
         """Its commands are decided at once."""

@@ -5,6 +5,7 @@ from itertools import permutations
 
 import pytest
 from bluesky import RunEngine
+from bluesky.plans import scan
 from msgspec.structs import replace
 
 import beamloop
@@ -12,6 +13,7 @@ from beamloop.adapters.result_pv import fields_of
 from beamloop.adapters.scans import Verdicts, find_best
 from beamloop.errors import Refused
 from beamloop.model.results import Coverage, IndexingState, Interval
+from tests.api.hutch import RATE_HZ
 from tests.api.situations import situation_of
 from tests.api.support import make_result, make_verdict, wait_until
 
@@ -135,3 +137,41 @@ def test_the_pv_is_invalid_while_the_conditions_are_not_known():
 def test_the_pv_is_invalid_while_its_yield_is_stale():
     fresh, stale = (fields_of(it, situation_of()) for it in (make_result(), with_stale_yield(make_result())))
     assert [(it["alarm"]["severity"], it["stale"]) for it in (fresh, stale)] == [(0, False), (3, True)]
+
+
+def test_the_pv_names_the_sample():
+    fields = fields_of(make_result(setting={"jet_um": 5.0, "sample": "thaumatin"}), None)
+    assert (fields["knob_names"], fields["knob_values"]) == (["jet_um"], [5.0])
+    assert (fields["named_knobs"], fields["named_values"]) == (["sample"], ["thaumatin"])
+
+
+def readings_of(verdicts, plan):
+    readings = []
+    RunEngine(context_managers=[])(plan, lambda name, it: name == "event" and readings.append(it["data"]))
+    return [{key.removeprefix(f"{verdicts.name}_"): it for key, it in each.items()} for each in readings]
+
+
+def test_a_step_of_two_knobs_is_judged_against_the_setting_before_both(hutch):
+    first = hutch.settled().number
+    verdicts = Verdicts(beamloop.connect(hutch.urls), least_s=0.2)
+    wait_until(lambda: verdicts.client.current().edge.coverage.captured)
+    knobs = verdicts.knobs
+    one, two = readings_of(verdicts, scan([verdicts], knobs["jet_um"], 1, 2, knobs["dilution"], 3, 4, 2))
+    assert [(it["against"], it["yield_verdict"]) for it in (one, two)] == [
+        (first, "better"),
+        (one["epoch"], "better"),
+    ]
+
+
+def test_a_reading_without_a_comparison_outlasts_the_wait_of_its_move(hutch):
+    hutch.shown = lambda result: replace(result, rate_hz=RATE_HZ, verdict=replace(result.verdict, wait_s=2.0))
+    verdicts = Verdicts(beamloop.connect(hutch.urls), least_s=0.5)
+    verdicts.against = -1
+    [reading] = readings_of(verdicts, scan([verdicts], verdicts.knobs["jet_um"], 1, 1, 1))
+    assert reading["captured"] >= 2.5 * RATE_HZ
+
+
+def test_the_first_position_of_a_search_is_watched_for_as_long_as_a_close_call(hutch):
+    verdicts = Verdicts(beamloop.connect(hutch.urls), least_s=0, most_s=3)
+    first, _ = readings_of(verdicts, find_best(verdicts, verdicts.knobs["jet_um"], [1, 2]))
+    assert first["captured"] >= RATE_HZ and verdicts.least_s == 0

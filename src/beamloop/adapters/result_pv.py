@@ -46,6 +46,8 @@ _FIELDS = [
     ("stale", "?"),
     ("knob_names", "as"),
     ("knob_values", "ad"),
+    ("named_knobs", "as"),
+    ("named_values", "as"),
     ("warnings", "as"),
     ("conditions", "as"),
     ("severity", "s"),
@@ -56,6 +58,7 @@ def fields_of(result: Result, situation: Situation | None) -> dict[str, Any]:
     """Every field, each time. A number that is not known is NaN, and `against` is then -1."""
     edge, remote, verdict, words = result.edge, result.remote, result.verdict, headline(result)
     knobs = {knob: value for knob, value in result.setting.items() if not isinstance(value, str)}
+    named = {knob: value for knob, value in result.setting.items() if knob not in knobs}
     stale = "stale" if edge.stale else "yield is stale: no hit is being indexed" * yield_is_stale(result)
     level, conditions = (situation.action.level, situation.conditions) if situation else ("unknown", ())
     titles = [it.title for it in conditions if it.severity != "info"] if situation else ["conditions unknown"]
@@ -81,6 +84,8 @@ def fields_of(result: Result, situation: Situation | None) -> dict[str, Any]:
         "so_far": msgspec.to_builtins(SoFar() if words.of_trial else verdict.so_far),
         "knob_names": list(knobs),
         "knob_values": list(knobs.values()),
+        "named_knobs": list(named),
+        "named_values": list(named.values()),
         "warnings": list(result.warnings),
         "conditions": [condition.code for condition in conditions],
         "severity": level,

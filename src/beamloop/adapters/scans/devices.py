@@ -59,8 +59,8 @@ class Verdicts:
     """A detector. A trigger counts for `least_s`, and then until `metric` has a verdict. It ends by `most_s`.
 
     By default that is `MOST_S` after the verdict's `wait_s`, for which the move may upset the jet.
-    The verdict is against the epoch `against`, or by default the previous steady one. With `NO_EPOCH` it is not waited
-    for. `knobs` holds a motor for each knob.
+    The verdict is against the epoch `against`, or by default the setting from before the knobs' last step. With
+    `NO_EPOCH` it is not waited for, but the upset is. `knobs` holds a motor for each knob.
     """
 
     parent = None
@@ -82,6 +82,7 @@ class Verdicts:
         self._worker = ThreadPoolExecutor(1, name)
         self._newest: Status | None = None
         knobs: Instrument = client.get("instrument", Instrument)
+        self._rate_hz = knobs.rate_hz
         self.moves = Moves(client)
         self.aborts = AbortWatch(self.moves)
         self.knobs = {knob: Knob(self, knob, limits) for knob, limits in knobs.knobs.items() if limits}
@@ -120,16 +121,22 @@ class Verdicts:
         start, counted_s = self._await_frames()
         wait_s = start.verdict.wait_s
         time.sleep(min(max(self.least_s - counted_s, 0), left_s()))
-        nothing_to_judge = self.against in (NO_EPOCH, start.epoch) or start.verdict.against is None
+        against = self.moves.start_of_step(start.epoch) if self.against is None else self.against
+        nothing_to_judge = (start.verdict.against if against is None else against) in (
+            None,
+            NO_EPOCH,
+            start.epoch,
+        )
         while True:  # A stale moment costs time, and not the scan.
             result = self.client.wait_for_verdict(
                 start.epoch,
                 metric=self.metric,
-                against=None if nothing_to_judge else self.against,
+                against=None if nothing_to_judge else against,
                 timeout_s=0 if nothing_to_judge else left_s(),
             )
             has_more_time, wait_s = result.verdict.wait_s > wait_s, result.verdict.wait_s
             is_awaited = has_more_time or self._is_stale(result) or self._is_being_indexed(result)
+            is_awaited |= nothing_to_judge and self._may_be_upset(result)
             if result.state != "open" or not is_awaited or not left_s():
                 break
             time.sleep(min(LOOK_AGAIN_S, left_s()))
@@ -157,6 +164,11 @@ class Verdicts:
                 if is_live and result.edge.age_s <= waited_s:
                     return result, waited_s - seen_s
         raise Unreachable(f"No fresh frames came at a steady setting within {self._longest_s():g} s.")
+
+    def _may_be_upset(self, result: Result) -> bool:
+        """Whether it has yet to count for `least_s` after its move's wait."""
+        counted_s = result.edge.coverage.captured / (result.rate_hz or self._rate_hz)
+        return bool(result.verdict.wait_s) and counted_s < result.verdict.wait_s + self.least_s
 
     def _is_stale(self, result: Result) -> bool:
         return result.edge.stale or (self.metric_of(result) != "hit_rate" and yield_is_stale(result))

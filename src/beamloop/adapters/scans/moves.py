@@ -26,6 +26,7 @@ class Move:
     value: float
     basis: float | str | None  # The knob's setting, if the value may have been worked out from its position.
     decisions: int | None = None  # As in a command, if it had to wait. So a stop meanwhile holds against it.
+    joins: bool = False  # It was asked for while another move was unfinished, so the two are one step.
     issued: bool = False
     sent: Reply | None = None  # To its command, while the motor may still be moving.
     halted: bool = False
@@ -42,6 +43,8 @@ class Moves:
         self._client = client
         self._unfinished: list[Move] = []
         self._changing = threading.Lock()
+        self._left: int | None = None  # The epoch that the latest step began from.
+        self._joined_in: int | None = None  # The epoch in which it ended, if it had several moves.
 
     def add(self, knob: str, value: float, basis: float | str | None) -> Move:
         """Queues a move in the place of this knob's earlier ones.
@@ -62,6 +65,7 @@ class Moves:
                     move.halted = True
         with self._changing:
             self._unfinished.append(move := Move(knob, value, None if earlier else basis))
+            move.joins = len(self._unfinished) > 1
         return move
 
     def carry_out(self, move: Move) -> None:
@@ -93,6 +97,10 @@ class Moves:
     def is_moving(self, knob: str) -> bool:
         with self._changing:
             return any(move.knob == knob and not move.halted for move in self._unfinished)
+
+    def start_of_step(self, epoch: int) -> int | None:
+        """If several moves together have led to this epoch, the one from before the first of them."""
+        return self._left if epoch == self._joined_in else None
 
     def wait_for_stop(self) -> None:
         """Until the results show where a halted move has ended."""
@@ -134,6 +142,8 @@ class Moves:
 
     def _steer(self, move: Move) -> None:
         client = self._client
+        if not move.joins:
+            self._left = self._joined_in = None
         if move.halted:
             return
         current = client.current()
@@ -157,8 +167,12 @@ class Moves:
         move.sent = None
         client.withdraw_stop()  # It could only halt somebody else's move now, and the next command would wait for it.
         with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
-            if next(results, None) is None:
+            if (result := next(results, None)) is None:
                 raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")
+        if move.joins:
+            self._joined_in = result.epoch
+        else:
+            self._left = result.verdict.against
 
     def _epoch_of_basis(self, move: Move, current: Result) -> int:
         """The result may be old. So only the detector advances its epoch, and not even this client's own moves."""

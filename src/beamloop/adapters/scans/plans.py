@@ -1,6 +1,7 @@
 """Bluesky plans that steer by verdicts."""
 
 import logging
+import math
 from collections.abc import Generator, Iterable
 from typing import Any
 
@@ -17,6 +18,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     """Visit each position, judge it against the best so far, then move to the best and return it.
 
     A clearly worse position is left as soon as its verdict is in, so the beam time goes to the close calls.
+    The first has nothing to be judged against. It gets as long as a close call, so that the two can be compared.
     Where the verdict is neither better nor worse, the curve that a tune fits picks the leader. The positions that
     could not be told from the best are then logged as a warning.
     If nothing could be measured anywhere, the plan fails and the knob stays at the last position.
@@ -31,7 +33,8 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
 
     def scan() -> Generator[Any, Any, None]:
         nonlocal best
-        earlier, verdicts.against = verdicts.against, NO_EPOCH
+        earlier, least_s = verdicts.against, verdicts.least_s
+        verdicts.against, verdicts.least_s = NO_EPOCH, math.inf
         first: Result | None = None
         seen, rivals = (
             list[Visit](),
@@ -58,13 +61,13 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
                 if call != "worse":
                     rivals[place], is_sure = result.epoch, is_sure and call != "undecided"
                 best = best_of(seen, list(rivals))
-                verdicts.against = rivals[best]
+                verdicts.against, verdicts.least_s = rivals[best], least_s
             if verdicts.against == NO_EPOCH:
                 raise Refused(
                     f"There is no {verdicts.metric} at any position of {knob.name}, so none is best."
                 )
         finally:
-            verdicts.against = earlier
+            verdicts.against, verdicts.least_s = earlier, least_s
         if not is_sure and (others := ", ".join(f"{place:g}" for place in sorted({*rivals} - {best}))):
             log.warning(
                 "%s = %g has the best %s, but is not surely better than %s. A trial can settle it.",
