@@ -88,7 +88,16 @@ def test_going_back_names_the_settings_that_the_form_cannot_move(beamline, page)
     beamline.shown = {"epoch": 2, "setting": {"jet_um": 0.0, "min_peaks": 20.0}, "verdict": make_verdict(0)}
     page.goto(beamline.urls[0])
     page.click("#use-best")
-    expect(page.locator("#reply")).to_contain_text("It also had min_peaks default")
+    expect(page.locator("#reply")).to_contain_text("It also had min_peaks 12:")
+
+
+def test_a_threshold_that_is_back_at_its_default_is_the_same_setting(beamline, page):
+    summary = {"best_epoch": 0, "indexed_so_far": 5, "multi_lattice_share": None}
+    page.route("**/summary?*", lambda route: route.fulfill(json=summary))
+    beamline.shown = {"epoch": 2, "setting": {"jet_um": 0.0, "min_peaks": 12.0}, "verdict": make_verdict(0)}
+    page.goto(beamline.urls[0])
+    expect(page.locator("#best")).to_have_text("★ This is the best setting so far.")
+    expect(page.locator("#use-best")).to_be_hidden()
 
 
 def test_the_choice_of_the_photon_energy_is_sent_once(beamline, page):

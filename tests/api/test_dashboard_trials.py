@@ -1,9 +1,15 @@
 """Quick trials and a trial's report in a real browser, and what the page says of a stop or a bad percentage."""
 
+# ruff: noqa: F811
+
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import beamloop
+from beamloop.verdicts.explanation import TRY_ADVICE
+from tests.api.support import make_verdict
+from tests.api.test_client_steering import run  # noqa: F401 (a fixture)
 from tests.api.test_dashboard_commands import until
 
 pytestmark = pytest.mark.system
@@ -113,3 +119,48 @@ def test_a_second_press_of_stop_in_an_outage_halts_again(hutch, opened):
         opened.click("#stop")
         until(opened, lambda: hutch.instrument.orders.count(None) == 2)
     expect(opened.locator("#reply [data-open]")).to_have_count(0)
+
+
+def test_a_setting_that_has_just_lost_is_not_offered_from_an_older_stay(hutch, opened):
+    summary = {"best_epoch": hutch.settled().number, "indexed_so_far": 5, "multi_lattice_share": None}
+    opened.route("**/summary?*", lambda route: route.fulfill(json=summary))
+    with beamloop.connect(hutch.urls) as ben:
+        for jet_um, best in (-5, "★ Best"), (0, "This is the best"):
+            ben.wait_for_move(ben.steer(jet_um=jet_um)), ben.wait_for_verdict()
+            expect(opened.locator("#best")).to_contain_text(best)
+        ben.wait_for_move(ben.steer(jet_um=5))
+    expect(opened.locator("#where")).to_contain_text("jet_um 5 ")
+    expect(opened.locator("#title")).to_have_text("Better")
+    expect(opened.locator("#best")).to_have_text("")
+
+
+@pytest.mark.parametrize("typed", ["", "4"])
+def test_the_advice_to_test_an_undecided_move_works_as_written(hutch, opened, typed):
+    def undecided(epoch, against):
+        detail = f"Waiting will not help: the jet varies as much by itself. {TRY_ADVICE}"
+        return replace(make_verdict(against.number), frames=100, detail=detail, settled_by="trial")
+
+    hutch._verdict = undecided
+    press(opened, "#move", "4", "dilution")
+    expect(opened.locator("#known")).to_contain_text("The button “Test it” can settle it")
+    expect(opened.locator("#change")).to_contain_text("dilution 2 → 4")
+    expect(opened.locator("#sure")).to_contain_text("No verdict on the yield ·")
+    press(opened, "#try", typed, "dilution")
+    expect(opened.locator("#trial")).to_contain_text("Trying dilution=2 against dilution=4")
+
+
+def test_a_trial_that_a_rejected_command_has_ended_is_said_to_be_left_where_it_is(hutch, opened, run):
+    hutch.instrument.move_s = 5
+    press(opened, "#try", "4", "dilution")
+    expect(opened.locator("#where")).to_contain_text("→ 4")
+    assert "is driving the motors: Trying dilution=4" in " ".join(run("status")[1].split())
+    code, said = run("steer", "jet_um=3", "--epoch", "0")
+    assert (code, "A trial was moving the knobs" in said, "on their way to dilution=4" in said) == (
+        1,
+        True,
+        True,
+    )
+    expect(opened.locator("#title")).to_have_text("Stopped")
+    expect(opened.locator("#detail")).to_have_text(
+        "the trial of dilution=4 against dilution=2; left at dilution=4"
+    )

@@ -19,6 +19,7 @@ from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
 from beamloop.api.wording.trial_wording import headline_in, mark_of
 from beamloop.api.wording.wording import is_of_a_trial, step_words
+from beamloop.config.detector import Thresholds
 from beamloop.errors import InputError
 from beamloop.ledger.publishing.published import decode_result
 from beamloop.ledger.queries.messages import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
@@ -54,7 +55,8 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         manual = [name for name, knob in cluster.instrument.knobs.items() if knob.manual]
         tolerances = {name: knob.tolerance for name, knob in cluster.instrument.knobs.items()}
         lags_s = {name: knob.declared_lag_s for name, knob in cluster.instrument.knobs.items()}
-        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances, lags_s))
+        thresholds = {name: float(getattr(cluster.detector, name)) for name in Thresholds.__struct_fields__}
+        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances, lags_s, thresholds))
 
     @routes.get("/cards", list[Card])
     async def cards(last: Count = 0, since: Count = 0, before: Before = None) -> Response:

@@ -73,6 +73,7 @@ def _show(client: "Client") -> None:
     from beamloop.cli._nodes import node_view
     from beamloop.cli._render import result_view, show
     from beamloop.cli._user_metrics import fetch
+    from beamloop.cli.trial import show_running_trial
 
     # The rest is shown even if there is no result: it says why.
     nodes, lines = node_view(client.get("nodes", list[NodeReport])), []
@@ -82,6 +83,7 @@ def _show(client: "Client") -> None:
         result = client.current()
         against = None if result.verdict.against is None else client.epoch(result.verdict.against)
         own = fetch(client, result.epoch, result.verdict.against)
+        show_running_trial(client)
         show(result_view(result, against, own, with_warnings=not lines))
     except Unreachable:
         raise Unreachable(

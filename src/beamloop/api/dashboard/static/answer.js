@@ -86,7 +86,8 @@ function roughly(number) {
 
 function sureText({ verdict, indexing }) {
   const [lead, name] = indexing.has_cell ? ["yield", "yield"] : ["hit_rate", "hit rate"];
-  const sure = verdict[lead] === "undecided" ? `No verdict on the ${name} yet` : `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
+  const yet = (verdict.settled_by ?? "waiting") === "waiting" ? " yet" : "";
+  const sure = verdict[lead] === "undecided" ? `No verdict on the ${name}${yet}` : `${+(100 * verdict.confidence).toFixed(1)}% confidence`;
   return `${sure} · ${roughly(verdict.frames)} frames`;
 }
 

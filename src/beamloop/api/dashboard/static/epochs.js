@@ -1,7 +1,7 @@
 // Every steady epoch so far: the table, the lists to choose from, and the best of them.
 
 import { METRICS } from "./answer.js";
-import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest, withButtons } from "./page.js";
+import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, element, isSameSetting, knobValue, newsText, setText, settingText, suggest, withButtons } from "./page.js";
 import { propose } from "./steering.js";
 import { userMetricCells, userMetricTitles } from "./user-metrics.js";
 
@@ -108,14 +108,15 @@ function indexingText({ indexing: { version, next_version, next_hits_refined }, 
 }
 
 // The star moves a second or two after a verdict. Until then, nobody is sent back to a setting that was just beaten.
-export function showBest(starred, { result: current, headline }) {
+export function showBest(starred, { result: current, headline }, before) {
   const { against, yield: more, resolution } = current.verdict;
-  const beaten = !headline.of_trial && against === starred?.epoch && more === "better" && resolution !== "worse";
+  const isRival = starred?.epoch <= against && (!before || isSameSetting(starred.setting, before.setting));
+  const beaten = !headline.of_trial && isRival && more === "better" && resolution !== "worse";
   const { sample } = current.setting;
   const best = beaten || starred?.setting.sample !== sample || (headline.of_trial && headline.tone === "moving") ? null : starred;
   const among = sample === undefined ? "" : ` for ${sample}`;
   // While motors move, they are at no setting at all.
-  const elsewhere = best && (current.kind !== "steady" || settingText(best.setting) !== settingText(current.setting));
+  const elsewhere = best && (current.kind !== "steady" || !isSameSetting(best.setting, current.setting));
   const figures = METRICS.slice(0, 2).filter(({ of }) => best && of(best)).map(({ of, text }) => text(of(best).value));
   const there = () => `★ Best${among}: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
   setText("best", elsewhere ? there() : best ? `★ This is the best setting so far${among}.` : "");

@@ -50,14 +50,15 @@ function redraw() {
     for (const part of document.querySelectorAll(selector)) part.classList.toggle("behind", now() - at > BEHIND_AFTER_S);
   }
   if (!held) return;
-  showSetting(held);
+  const before = cards.get(held.result.verdict.against)?.result;
+  showSetting(held, before);
   if (held === drawn) return;
   const { result } = (drawn = held);
-  showAnswer(held, cards.get(result.verdict.against)?.result, cards.get(result.epoch)?.news ?? []);
+  showAnswer(held, before, cards.get(result.epoch)?.news ?? []);
   showTags(result, cards);
   showUserMetrics(result);
   showAdvice(result);
-  showBest(cards.get(summary?.best_epoch)?.result ?? starred, held);
+  showBest(cards.get(summary?.best_epoch)?.result ?? starred, held, before);
   showSummary(summary, result, TARGET_INDEXED > 0);
   showStrips(stretches, result.epoch);
   byId("detector").classList.toggle("earlier", result.kind !== "steady" && !byId("detector-epoch").value);

@@ -63,6 +63,13 @@ export function clockTime(unixS, { seconds = true, day = false } = {}) {
 
 export const newsText = ({ words, unix_s }) => `${words}${unix_s === null ? "" : ` at ${clockTime(unix_s)}`}, and nothing was moved`;
 
+// A setting names a threshold only once that has been steered. Until then it has the cluster file's.
+export const thresholds = {};
+
+export function isSameSetting(one, other) {
+  return settingText({ ...thresholds, ...one }) === settingText({ ...thresholds, ...other });
+}
+
 export function settingText(setting) {
   return Object.entries(setting).map(([knob, value]) => `${knob} ${knobValue(value)}`).join(" · ");
 }

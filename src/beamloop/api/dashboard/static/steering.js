@@ -3,7 +3,7 @@
 
 import { countDecisions, isSending, lacksOwnMove, noteShown, say, sequelOf, stop, submit } from "./commands.js";
 import { targetOf } from "./entry.js";
-import { byId, element, knobValue, positionText, setText } from "./page.js";
+import { byId, element, knobValue, positionText, setText, thresholds } from "./page.js";
 import { now, pause } from "./server.js";
 import { beginTrial } from "./trial.js";
 import { addTuneFields, readRanges } from "./tune.js";
@@ -14,6 +14,7 @@ const OWN_MOVE_SHOWN_WITHIN_S = 10;
 const rows = new Map();
 let manual = [];
 let shown = null;
+let rival = {}; // The setting before the move, while the verdict advises a trial against it.
 let runningTrial = "";
 let stops = 0;
 let stopsAtPress = 0;
@@ -72,6 +73,7 @@ function maySend() {
 
 export function setUpSteering(instrument) {
   manual = instrument.manual;
+  Object.assign(thresholds, instrument.thresholds);
   for (const [knob, limits] of Object.entries(instrument.knobs).filter(([, limits]) => limits)) {
     const readback = element("b", {});
     // A field of type "number" drops the characters that it dislikes, and changes under the mouse wheel.
@@ -90,8 +92,10 @@ export function setUpSteering(instrument) {
   Element.prototype.toggleAttribute.call(byId("steer"), "hidden", !rows.size);
 }
 
-export function showSetting({ result, headline }) {
+// `before` is the result that the verdict is against.
+export function showSetting({ result, headline }, before) {
   noteShown((shown = result));
+  rival = !headline.of_trial && result.verdict.settled_by === "trial" && before ? before.setting : {};
   const words = requestIn(result); // Such a request has ended any trial, though the report may be late.
   runningTrial = !words && headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^./, (first) => first.toLowerCase())} ${headline.detail}` : "";
   if (filled().length) seenEpoch ??= result.epoch;
@@ -110,7 +114,8 @@ function requestIn({ warnings, targets }) {
 // Fills in every knob, so that Move leads to that setting whatever is changed meanwhile. Nothing moves until then.
 export function propose({ epoch, setting }) {
   if (!shown) return void setTimeout(propose, 100, { epoch, setting }); // The epochs can come before the first result.
-  const differs = (knob) => setting[knob] !== shown.setting[knob];
+  const valueOf = (knob) => setting[knob] ?? thresholds[knob];
+  const differs = (knob) => valueOf(knob) !== (shown.setting[knob] ?? thresholds[knob]);
   const motors = [...rows.keys()].filter((knob) => knob in setting && !manual.includes(knob));
   // A knob that a person sets needs a command of its own, so it has its turn once the motors are there.
   const knobs = shown.kind !== "steady" || motors.some(differs) ? motors : manual.filter((knob) => rows.has(knob) && differs(knob));
@@ -119,7 +124,7 @@ export function propose({ epoch, setting }) {
   seenEpoch = elsewhere ? shown.epoch : null;
   const others = Object.keys({ ...shown.setting, ...setting })
     .filter((knob) => !knobs.includes(knob) && differs(knob))
-    .map((knob) => `${knob} ${knobValue(setting[knob])}`);
+    .map((knob) => `${knob} ${knobValue(valueOf(knob))}`);
   const form = elsewhere ? `The form has the knobs of epoch ${epoch}. Press Move to go there.` : `The form's knobs are already as in epoch ${epoch}.`;
   say("same", others.length ? `${form} It also had ${others.join(", ")}: set that in a move of its own, here or with beamloop steer.` : form);
   // The form itself takes the focus, since a further Enter on Move or in a field would send it.
@@ -149,6 +154,7 @@ async function move() {
 async function tryIt({ quick }) {
   const newest = shown?.epoch;
   byId("try").disabled = byId("try-quickly").disabled = true;
+  fillInRival();
   const fields = await formFields("Enter the value to try for at least one knob.");
   const outcome = fields && (await beginTrial({ ...fields, quick }));
   if (outcome === "begun") {
@@ -159,6 +165,14 @@ async function tryIt({ quick }) {
     await pause(READ_S);
   }
   byId("try").disabled = byId("try-quickly").disabled = false;
+}
+
+// A form that names no other setting follows the verdict's advice.
+function fillInRival() {
+  const knobs = [...rows.keys()].filter((knob) => knob in rival && rival[knob] !== shown.setting[knob]);
+  if (!knobs.length || filled().some(([knob, { input }]) => input.value.trim() !== knobValue(shown.setting[knob]))) return;
+  for (const [knob, { input }] of rows) input.value = knobs.includes(knob) ? rival[knob] : "";
+  seenEpoch = shown.epoch;
 }
 
 async function tune({ hold }) {
