@@ -7,7 +7,7 @@ import pytest
 from scipy import ndimage
 
 from beamloop.config.detector import Thresholds
-from beamloop.science.calibration import Calibration
+from beamloop.science.calibration import BurstCalibration, Calibration
 from beamloop.science.reducer import Reducer
 from tests.science.frames import PHOTON_EV, add_spots, jungfrau, jungfrau_words, numbered, scattered, water
 from tests.science.test_drifted_pedestal import MODULES
@@ -193,3 +193,84 @@ def test_threads_share_the_tracker_of_a_jungfrau_and_hand_it_on_to_new_threshold
     hits = np.array([jungfrau_words(rng, rng.poisson(pattern), calibration) for pattern in patterns])
     due = sum(map(len, Reducer(MODULES, calibration).find_peaks(hits)))
     assert sum(map(len, successor.find_peaks(hits + drift_adu))) == pytest.approx(due, rel=0.05)
+
+
+class Floats(Detector):
+    """It sends photons that somebody else has calibrated."""
+
+    def __init__(self):
+        super().__init__(None)
+
+    def words(self, photons, drift):
+        return self.rng.normal(photons + drift, 0.04).astype("f4")
+
+
+class Bursts(Detector):
+    """Only the first `n_used` of its four storage cells take frames."""
+
+    def __init__(self, n_used=4):
+        pedestals = [[(2000 + 500 * cell + 90 * cell * PART) * FLAT] for cell in range(4)]
+        super().__init__(BurstCalibration(pedestals, CALIBRATION.gain, PHOTON_EV))
+        self.n_used = n_used
+
+    def words(self, photons, drift):
+        cell = (self.n_frames + 1) % self.n_used
+        own = drift[cell] if isinstance(drift, list) else drift
+        return super().words(photons, own + (500 * cell + 90 * cell * PART) / 300)
+
+    def take(self, words):
+        self.n_frames += 1
+        info = numbered(1, self.n_frames)
+        info["slot"] = self.n_frames % self.n_used
+        return self.reducer.reduce(1, [words], info)
+
+
+@pytest.mark.parametrize(
+    "drift", [0.6 * PART, -0.6 * PART, 0.6 * (MODULES.panel_map == 1)], ids=["high", "low", "module"]
+)
+def test_a_drift_in_frames_of_floats_hides_no_weak_spots(drift):
+    detector = Floats()
+    detector.run(FAINT, drift)
+    assert detector.has_noticed()
+    assert detector.weak_spots_found(drift) == pytest.approx(Floats().weak_spots_found(0), rel=0.05)
+    assert detector.run(FAINT, drift, 100).sum() <= 10
+
+
+@pytest.mark.parametrize(
+    ("drift", "n_used"), [(0.6 * PART, 4), (0.6 * PART, 2), ([0, 0, 0, 0.6 * PART], 4), ([0.6 * PART, 0], 2)]
+)
+def test_a_drift_in_bursts_raises_the_alarm_while_it_lasts(drift, n_used):
+    detector = Bursts(n_used)
+    detector.run(FAINT, 0, 4 * SETTLED)
+    assert not detector.has_noticed()
+    detector.run(FAINT, drift, 6 * SETTLED)
+    assert detector.has_noticed()
+    detector.run(FAINT, 0, 2 * SETTLED)
+    assert not detector.has_noticed()
+
+
+@pytest.mark.parametrize(("background", "drift"), [(1, 0.6), (1, 1), (1, -1), (2, 0.4), (3.5, -0.5)])
+def test_a_drift_in_bright_light_raises_the_alarm_while_it_lasts(background, drift):
+    detector = Detector()
+    detector.run(background * FLAT, drift * PART)
+    assert detector.has_noticed()
+    detector.run(background * FLAT, 0)
+    assert not detector.has_noticed()
+
+
+@pytest.mark.parametrize("kind", [Detector, Floats, Bursts])
+@pytest.mark.parametrize("blur", [0, 0.35, 0.5, 0.7])
+@pytest.mark.parametrize("background", [0.5, 1, 2, 4])
+def test_light_that_differs_between_parts_raises_no_alarm(kind, blur, background):
+    detector, mean = kind(), background * np.where(PART, 0.1, 1) * np.where(COLUMNS < 64, 0.7, 1)
+    for _ in range(2 * SETTLED):
+        photons = ndimage.gaussian_filter(detector.rng.poisson(mean).astype(float), blur)
+        detector.take(detector.words(photons, 0))
+        assert not detector.has_noticed()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each storage cell would need a correction.")
+def test_a_drift_in_bursts_hides_no_weak_spots():
+    detector = Bursts(1)
+    detector.run(FAINT, 0.6 * PART, 2 * SETTLED)
+    assert detector.weak_spots_found(0.6 * PART) == pytest.approx(Bursts(1).weak_spots_found(0), rel=0.05)

@@ -40,7 +40,7 @@ from beamloop.science.reduction.peaks.finder import PeakFinder, within_limit
 from beamloop.science.reduction.peaks.light import note_light
 from beamloop.science.reduction.peaks.measure import Shape
 from beamloop.science.reduction.peaks.seams import wide_pixels
-from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, as_raw
+from beamloop.science.reduction.photons import Array, Conversion, Converter, Raw, as_raw, dtype_of
 from beamloop.science.reduction.solvent import SolventRing
 
 _ROW_HEAD = np.dtype({"names": ["info"], "formats": [FRAME_INFO], "itemsize": ROW.itemsize})
@@ -287,12 +287,12 @@ class Reducer:
             rows["reduction"][
                 incomplete(np.asarray(images) if isinstance(images, Planes) else images, self._packets)
             ] ^= INCOMPLETE
-        dtype, slot = _dtype_of(images), int(rows["slot"][0])
+        dtype, slot = dtype_of(images), int(rows["slot"][0])
         converter, finder = self._converter.of_slot(slot), self._finder.of_slot(slot)
         conversion, raw = finder.conversion(dtype), converter.raw(images)
         found, drifts, lights = finder.find(raw, dtype, rows)
         details, kept, found, hot = self._judge(run, found, raw, conversion, rows)
-        self._finder.pedestal_tracker.learn(images, int(rows["frame"][0]), self.rate_hz)
+        self._finder.pedestal_tracker.learn(images, rows, self.rate_hz)
         if keep_pixels:
             kept = np.arange(len(rows))
         if self._near_misses and (self._near_misses.is_strict or self._in_doubt or self._knob_energies):
@@ -337,7 +337,7 @@ class Reducer:
         rows, raw = np.zeros(len(places), ROW), self._converter.raw(images)
         rows["photon_ev"], rows["slot"] = photon_ev[places], info["slot"][places]
         try:
-            found = self._found_in(raw._replace(offsets=raw.offsets[places]), _dtype_of(images), rows)
+            found = self._found_in(raw._replace(offsets=raw.offsets[places]), dtype_of(images), rows)
         except InputError:  # Its calibration is for another type of pixel, so these were not taken under it.
             return places[:0]
         found = found[(found["shape"] != Shape.LONE.value) | self._veto.lone_pixels]
@@ -432,11 +432,6 @@ def _veto(
         kept[n_kept] = number
         n_kept += bool(row["n_peaks"] > 0 or is_sampled(run, row["frame"], limit))
     return n_details, n_kept
-
-
-def _dtype_of(images: Any) -> np.dtype[Any]:
-    dtype: np.dtype[Any] = (images[0] if isinstance(images, list) else images).dtype
-    return dtype
 
 
 def _seal(rows: Table, details: Table) -> None:

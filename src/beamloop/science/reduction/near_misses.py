@@ -114,7 +114,7 @@ class NearMisses:
         if self._second_search is None:
             return
         if self._is_masked:
-            self._second_search[0].pedestal_tracker.learn(images, int(rows["frame"][0]), self._rate_hz)
+            self._second_search[0].pedestal_tracker.learn(images, rows, self._rate_hz)
         else:
             self._second_search[0].pedestal_tracker = self._finder.pedestal_tracker
 

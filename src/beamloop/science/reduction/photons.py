@@ -80,6 +80,11 @@ class Unmasked(NamedTuple):
     differs: bool  # False if the masks and limits hide nothing.
 
 
+def dtype_of(images: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = (images[0] if isinstance(images, list) else images).dtype
+    return dtype
+
+
 def as_raw(frames: Array) -> Raw:
     """For (n, rows, columns). The common types are not copied."""
     if frames.dtype.kind == "f":
