@@ -27,7 +27,7 @@ nothing more is needed. Otherwise it sorts all of them whenever new frames have 
 
 Making every repeated id missing would be simple, but a run at LCLS would lose all its delays after six minutes. So a call stores the run's newest frame.
 If the beam runs and all of the call's ids are due within ten seconds of that frame, each means that shot. The span shrinks to a third of a round behind
-and a quarter ahead. Otherwise only unique ids name a shot. The others' values become missing, and the call warns.
+and a quarter ahead. Otherwise the call changes nothing, and warns. At first it made the values of all rounds missing, so that a short stall erased them (N3503).
 
 **A wrong guess:** that such a call should be refused. On a busy machine the timing tool fell a few seconds behind, and the exception ended it.
 

@@ -159,7 +159,39 @@ def test_older_shots_cannot_be_named_by_ids_that_come_round_and_the_caller_is_to
             ids = np.arange(400) if beam_is_on else (hutch.captured - np.arange(1, 20)) % 500
             assert (await give(shots, delays("pulse_id", ids, 2.0))).unclear == len(ids)
             found = (await table_of(hutch, shots))["delay_ps"]
-        assert np.isnan(found[ids]).all() and np.nansum(found) == 500 - len(ids)
+        assert (found[:500] == 1).all() and np.isnan(found[500:]).all()
+
+    hutch.run(story)
+
+
+def test_a_tool_that_outlasts_the_beam_gives_nothing_to_the_shots_of_the_round_before(hutch_with):
+    hutch = hutch_with(lambda numbers: numbers % 1000)
+
+    async def story():
+        with api_processes(hutch, 0) as (shots,):
+            await give(shots, delays("frame", range(1000), 1.0))
+            await hutch.until(lambda: hutch.captured > 1100)
+            await hutch.finish()
+            await asyncio.sleep(5)
+            assert hutch.captured < 1900
+            assert (await give(shots, delays("pulse_id", range(900, 910), 2.0))).unclear == 10
+            assert ((await table_of(hutch, shots))["delay_ps"][:1000] == 1).all()
+
+    hutch.run(story)
+
+
+def test_frames_with_the_id_zero_make_no_round(hutch_with):
+    hutch = hutch_with(lambda numbers: np.where(numbers % 5 == 0, 0, 1000 + numbers))
+
+    async def story():
+        with api_processes(hutch, 0) as (shots,):
+            await hutch.until(lambda: hutch.captured > 200)
+            frame = hutch.captured // 5 * 5 + 202
+            assert not (await give(shots, delays("pulse_id", [1000 + frame], 1.0))).unclear
+            await hutch.until(lambda: hutch.captured > frame + 100)
+            await hutch.finish()
+            table = await table_of(hutch, shots)
+        assert table["frame"][table["delay_ps"] == 1].tolist() == [frame]
 
     hutch.run(story)
 

@@ -26,7 +26,7 @@ class Moment(msgspec.Struct, frozen=True, array_like=True):
 
     run: _Run
     frame: _Frames  # Its newest with an id.
-    reach_frames: _Frames  # A repeated id names no frame that is further ahead. With 0, it names none at all.
+    reach_frames: _Frames  # A repeated id names no frame that is further ahead. With 0, no id names any.
     is_recent: bool  # Nor for any that is further back.
 
 
@@ -49,7 +49,7 @@ class LaterValues(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ValuesSaved(msgspec.Struct, frozen=True):
     keys: int
-    unclear: int = 0  # Pulse ids that several shots have. Those shots' values are now missing.
+    unclear: int = 0  # Pulse ids that may name several shots. No shot gets their values.
 
 
 class FramePiece(msgspec.Struct, frozen=True):

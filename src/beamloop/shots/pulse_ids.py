@@ -40,7 +40,11 @@ class Bursts:
         self._ranks, self._repeated = ranks, counts[ranks] > 1
         order = np.argsort(ranks, kind="stable")
         self._by_id = ranks[order] * len(ranks) + order  # It rises, so it can be searched for an id's bursts.
-        gaps = np.diff(self._firsts[order])[np.diff(ranks[order]) == 0]
+        again, back = np.diff(ranks[order]) == 0, np.zeros(len(ranks), np.int64)
+        back[order[1:][again]] = np.diff(order)[again]  # How many bursts ago each one's id was last seen.
+        # Ids that come round repeat in their order. A stray one, such as 0 for "not known", makes no round.
+        in_order = np.flatnonzero((back[1:] == back[:-1]) & (back[1:] > 2))
+        gaps = self._firsts[in_order] - self._firsts[in_order - back[in_order]]
         self._round_frames = int(np.median(gaps)) if len(gaps) else None
         # Among repeated ids, one that is not may only have lost its other frames.
         beside = np.convolve(self._repeated, [1, 0, 1])[1:-1]
@@ -48,11 +52,13 @@ class Bursts:
 
     @property
     def come_round(self) -> bool:
-        """Whether the run's newest ids have been there before."""
-        return bool(self._repeated[-_NEWEST_BURSTS:].any())
+        """Whether the run's ids have a round, and its newest have been there before."""
+        return self._round_frames is not None and bool(self._repeated[-_NEWEST_BURSTS:].any())
 
     def meant(self, frames: Table, ids: Table, moment: Moment | None) -> tuple[Table, Table]:
         """For values that were given by these frames' ids: which may be meant for the frame, and which surely are."""
+        if moment and not moment.reach_frames:
+            return np.zeros(len(frames), bool), np.zeros(len(frames), bool)
         bursts = np.searchsorted(self._firsts, frames, "right") - 1
         first, end = self._span(moment)
         count = self._count(self._ranks[bursts], first, end)
@@ -72,6 +78,8 @@ class Bursts:
 
     def count_unclear(self, ids: Table, moment: Moment) -> int:
         """How many of these ids may name several shots."""
+        if not moment.reach_frames:
+            return len(np.unique(ids))
         ranks = self._ranks_of(np.unique(ids))
         count, is_unique = self._count(ranks, *self._span(moment)), self._unique[self._last(ranks)]
         return int(np.count_nonzero((count > 1) | ((count == 0) & ~is_unique & (not moment.is_recent))))
@@ -94,7 +102,7 @@ class Bursts:
 
     def _span(self, moment: Moment | None) -> tuple[int, int]:
         """The bursts that a call at this moment may mean."""
-        if not moment or not moment.reach_frames:
+        if not moment:
             return 0, 0
         behind, ahead = self._reach(moment)
         first, end = np.searchsorted(self._firsts, [moment.frame - behind, moment.frame + ahead + 1]).tolist()

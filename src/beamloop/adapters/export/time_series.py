@@ -36,6 +36,8 @@ DARK, NO_DARK, TAG = "dark", "none", "tag"
 MOST_GROUPS = 250  # A merge numbers them with a byte.
 _CRYSTALS_AT_ONCE = 2000
 _CLEAR_SIGMAS = 5
+# The delay for one unit of a name's ending. For a stage's travel, it is that of a single pass.
+_PS_PER_UNIT = {"fs": 1e-3, "ps": 1.0, "ns": 1e3, "us": 1e6, "ms": 1e9, "s": 1e12, "um": 3.3e-3, "mm": 3.3}
 _RUN, _FRAME = "its run", "its frame"  # Fields that no knob can be named after.
 
 
@@ -110,7 +112,8 @@ def merge_groups(
     fields = {name: np.concatenate([it.fields[name] for it in files]) for name in files[0].fields}
     numbers, names, edges = _groups_of(fields, grouping, dark_name, last)
     for name in stage:
-        _require_following(fields[grouping.by][numbers > 0], fields[name][numbers > 0], grouping.by, name)
+        timed = (numbers != 0) & np.isfinite(fields[grouping.by])  # Also beyond the bins.
+        _require_following(fields[grouping.by][timed], fields[name][timed], grouping.by, name)
     by_file = np.split(numbers, np.cumsum([len(it.places) for it in files])[:-1])
 
     def crystals(chosen: Table) -> Iterator[Intensities]:
@@ -229,20 +232,33 @@ def _differing(one: _Facts, other: _Facts) -> set[str]:
 def _stage_of(facts: dict[Path, _Facts], by: str, dark_name: str) -> list[str]:
     """The stepped delay stage, if there is one and the groups go by the delay that was measured for each shot."""
     first, *others = facts.values()
-    stepped = {name for it in others for name in _differing(first, it) if usual_kind(name) == "timing"}
-    is_measured_delay = by not in first.knobs and usual_kind(by) == "timing"
+    stepped = {name for it in others for name in _differing(first, it) if _is_delay(name)}
+    is_measured_delay = by not in first.knobs and _is_delay(by)
     return [*stepped - {dark_name}] if is_measured_delay and len(stepped) == 1 else []
 
 
 def _require_following(delays: Table, steps: Table, by: str, stage: str) -> None:
-    """A timing tool may measure only the jitter about the stage's position. Its bins would pool all steps."""
+    """A timing tool may measure only the jitter about the stage's position. Its bins would pool all steps.
+
+    Jitter drifts too, so the delay must move by at least half as much as the stage.
+    """
     ends = [delays[steps == it] for it in (min(steps), max(steps))]
     error = math.sqrt(sum(it.var() / len(it) for it in ends))
-    if min(steps) != max(steps) and not abs(ends[0].mean() - ends[1].mean()) > _CLEAR_SIGMAS * error:
+    least = max(_CLEAR_SIGMAS * error, np.ptp(steps) / 2 * _ps_per_unit(stage) / _ps_per_unit(by))
+    if min(steps) != max(steps) and not abs(ends[0].mean() - ends[1].mean()) > least:
         raise InputError(
             f"These data sets differ in their {stage}, and {by} does not follow it. Merge them by {stage}, or give "
             f"each shot its whole delay as {by}."
         )
+
+
+def _is_delay(name: str) -> bool:
+    return usual_kind(name) == "timing" and _ps_per_unit(name) > 0
+
+
+def _ps_per_unit(name: str) -> float:
+    """0 if the name does not end in a unit."""
+    return _PS_PER_UNIT.get(name.lower().rpartition("_")[2], 0.0)
 
 
 def _in_common(facts: dict[Path, _Facts], may_differ: set[str]) -> Cell:

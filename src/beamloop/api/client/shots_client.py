@@ -96,7 +96,7 @@ class ShotCalls:
             unclear += decoded(self._request(path, body), ValuesSaved).unclear
         if unclear:
             warnings.warn(
-                f"{unclear:,} of these pulse ids may belong to several shots, whose values are now missing. Give "
+                f"{unclear:,} of these pulse ids may belong to several shots, so no shot got their values. Give "
                 "those by `frame`, with the `run`.",
                 stacklevel=2,
             )
