@@ -123,6 +123,6 @@ def test_a_stepped_stage_is_binned_by_the_measured_delay_only_if_that_follows_it
     ("stage", "step"), [("pump_delay_ps", 50.0), ("pump_delay_ns", 0.05), ("pump_delay", 2.0)]
 )
 def test_a_jitter_that_drifts_is_not_taken_for_the_whole_delay(rig, stage, step):
-    steps = as_steps(rig, stage, ({stage: 0.0}, -0.5, 1.5), ({stage: step}, 1.5, 3.5))
+    steps = as_steps(rig, f"drift_{stage}", ({stage: 0.0}, -0.5, 1.5), ({stage: step}, 1.5, 3.5))
     with pytest.raises(InputError, match=f"differ in their {stage}"):
         merge_groups(steps, Grouping("delay_ps", "-0.5:3.5:4", "off"), "", print)
