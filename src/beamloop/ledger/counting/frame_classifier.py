@@ -16,7 +16,7 @@ from beamloop.errors import Corrupt, InputError
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
-from beamloop.model.records import Records, RowFlag, Table
+from beamloop.model.records import JOIN_IN_DOUBT, Records, RowFlag, Table, sent_tags
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
 from beamloop.science.energies import (
@@ -30,7 +30,7 @@ from beamloop.science.energies import (
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening.screening import DRIFT_PHOTONS, Finding, Screener
 
-VERSION = 9  # Raise it when marks or tallies change, so that checkpoints with the old ones are not used.
+VERSION = 10  # Raise it when marks or tallies change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]
@@ -158,12 +158,17 @@ class FrameClassifier:
         if not self._has_jet:
             findings -= findings & Finding.NO_JET.value
         stored_hit = (rows["flags"] & RowFlag.HIT.value) != 0
+        # Such a frame may hold two shots. Where the sender gives the tags, the number is only one without a name.
+        in_doubt = (sent_tags(rows) == JOIN_IN_DOUBT) & (
+            not epoch.tagging.names or epoch.tagging.by != "sender"
+        )
+        findings[in_doubt] = 0  # Or it might be indexed, to check the screening.
         no_jet = (findings & Finding.NO_JET.value) != 0
-        other = (rows["reduction"] != epoch.reduction) | self._miscounted(rows, opened)
+        other = (rows["reduction"] != epoch.reduction) | self._miscounted(rows, opened) | in_doubt
         marks = (findings.astype(np.intp) << FINDINGS_SHIFT | Mark.INCLUDED.value).astype(np.uint16)
         for mark, where in (
             (Mark.STORED_HIT, stored_hit),
-            (Mark.HIT, stored_hit & (findings & Finding.NOT_A_CRYSTAL.value == 0)),
+            (Mark.HIT, stored_hit & (findings & Finding.NOT_A_CRYSTAL.value == 0) & ~in_doubt),
             (Mark.NO_BEAM, no_beam),
             (Mark.NO_JET, no_jet),
             (Mark.OTHER_REDUCTION, other),
