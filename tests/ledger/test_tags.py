@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.tags import TagsConfig
-from beamloop.model.records import NO_TAG, set_sent_tags
+from beamloop.model.records import JOIN_IN_DOUBT, NO_TAG, PHASE_UNKNOWN, set_sent_tags
 from beamloop.model.tags import Tagging
 from tests.ledger import hutch as hutch_module
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
@@ -218,3 +218,27 @@ def test_the_limits_of_all_frames_allow_for_a_tag_whose_frames_are_missing(chanc
         assert rate.low < 0.2 / 2 < (0.2 + 0.9) / 2 < rate.high
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize("doubt", [PHASE_UNKNOWN, JOIN_IN_DOUBT])
+def test_a_pattern_gives_no_tag_to_frames_that_their_gateway_doubts(chances, monkeypatch, doubt):
+    monkeypatch.setitem(
+        globals(), "sent", lambda frames: np.where(np.mod(frames, 5), NO_TAG, doubt).astype(np.uint8)
+    )
+    hutch = tagged_hutch(replace(ALTERNATE, may_lack=True))
+    if doubt == JOIN_IN_DOUBT:
+        hutch.check = lambda epoch: None  # It expects every stored hit to count.
+
+    async def story():
+        await asyncio.sleep(2)
+        await hutch.finish()
+        assert (await audit(hutch)).agrees
+
+    hutch.run(story)
+    result, frames = hutch.seen.results[0], hutch._of(hutch.epochs[0])
+    assert [tag.included for tag in result.tags] == np.bincount(np.where(frames % 5, frames % 2, 2)).tolist()
+    assert {tag.captured for tag in result.tags} == {None}
+    assert "could not tell where they lie in the pattern" in " ".join(result.warnings)
+    untagged = result.tag("untagged")
+    assert (untagged.hits > 0, untagged.indexed > 0) == (doubt == PHASE_UNKNOWN,) * 2
+    assert result.edge.hits - untagged.hits == hutch_module.is_hit(frames[frames % 5 > 0]).sum()
