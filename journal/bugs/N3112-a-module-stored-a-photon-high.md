@@ -19,4 +19,15 @@ Values that came rounded to whole photons are exempt from both. They gather at w
 The case `drifted_module_is_stored_a_photon_high` now gives 0.00 too high, with a flagged row. `drifted_module_slows_the_peak_search` gives 0.38 ms with the drift and 0.47 ms without.
 Neither real processes nor real frames were used.
 
-**Cost.** On a crowded machine, old and new in turns on one core, 4 megapixels: the blank of `benchmarks/edge/reduction.py` +7%, its hit +3%, an even background of 10 photons +24%. A frame with the drift takes 1.4 ms in place of 13.
+**Cost.** Processor time for a frame of 4 megapixels, with the old and the new reducer taking 100 turns each on one core of a crowded machine. Each figure is one run's median ratio.
+The first run is of this fix alone, and the others include N1320's. The first two rows are the frames of `benchmarks/edge/reduction.py`, whose digests have not changed.
+
+| Frame | Before, ms | Change, % |
+|---|---|---|
+| Simulated blank | 0.8 to 1.7 | +7, +10, +7, +9 |
+| Simulated hit | 4.6 to 7.7 | +3, -1, -1, 0 |
+| Even background of 4 photons | 1.0 to 2.0 | +10, +6, +5, +7 |
+| Even background of 10 photons | 0.9 to 1.8 | +24, +28, +32, +30 |
+| 1.5 photons, and a module one photon high | 13 | -90 |
+
+Prefetching the blocks that bright modules have read made no difference beyond the runs' scatter, so it was left out.
