@@ -62,7 +62,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N706](N706-damaged-chunk-that-decodes.md) | `science/chunks::a_chunk_with_a_flipped_bit_among_its_literals_is_refused` |
 | [N685](N685-a-steady-crystal-of-single-pixels-is-taken-for-hot-pixels.md) | `science/detector_faults::a_crystal_whose_spots_light_one_pixel_may_stay_for_good` |
 | [7.18](7.18-false-peaks-at-steps.md), [N686](N686-a-bright-mottled-background-makes-hits.md) | `science/detector_faults::a_very_bright_background_that_is_mottled_by_a_twentieth_makes_no_hit` |
-| [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_module_s_drift_is_rounded_the_right_way_on_a_very_bright_background` |
 | [N680](N680-a-wrong-cell-or-centre-gives-some-false-lattices.md) | `science/false_lattices::a_centre_that_is_off_by_a_spacing_gives_no_strained_lattice` |
 | [N680](N680-a-wrong-cell-or-centre-gives-some-false-lattices.md) | `science/false_lattices::rough_stills_get_no_false_lattice_from_a_doubled_edge` |
 | [7.6](7.6-two-shared-edges-give-a-false-lattice.md) | `science/false_lattices::short_lists_of_a_cell_that_shares_two_edges_get_no_false_lattice` |
@@ -106,3 +105,5 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | `ledger/rows_ahead::a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_silent_node` |
 | [N3040](N3040-scales-of-a-time-series.md) | `shots/time_series_system::every_scale_is_within_five_percent` |
 | [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | `verdicts/changes_behind_dips::most_twofold_changes_behind_a_sharp_upset_are_called` |
+| [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly` |
+| [N1320](N1320-drift-within-a-module.md) | `science/pedestal_tracker::a_drift_in_bursts_hides_no_weak_spots` |

@@ -14,7 +14,6 @@ import zmq
 from msgspec.structs import replace
 
 import beamloop
-from beamloop.cli.init import _LEFT_OUT
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import read_cluster, write_cluster
@@ -23,7 +22,8 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.errors import BeamloopError
 from beamloop.model.records import Kind
-from beamloop.net.trust.credentials import make_credentials
+from beamloop.net.trust.credentials import files_for, make_credentials
+from beamloop.net.trust.ranks import Trust
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from beamloop.storage.offline import read_folder
@@ -50,7 +50,9 @@ class Machines:
         (root / HUTCH / "a.geom").write_text(tiled_geometry((128, 128), 0.8, 100.0, 9500.0).text())
         (root / HUTCH / "a.cell").write_text(Cell(79.1, 79.1, 38.0).text())
         shutil.copytree(root / HUTCH, root / NEW)
-        shutil.copytree(root / HUTCH, root / CENTRE, ignore=shutil.ignore_patterns(*_LEFT_OUT["CENTRE"]))
+        for path in (shutil.copytree(root / HUTCH, root / CENTRE) / "credentials").iterdir():
+            if path.name not in files_for(Trust.CENTRE):
+                path.unlink()
 
     def run(self, machine, command):
         done = subprocess.run(
