@@ -13,7 +13,7 @@ from beamloop.config.cluster import Node
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
 from beamloop.ledger.publishing import published
-from beamloop.model.results import Coverage, NearMisses, Window
+from beamloop.model.results import Coverage, NearMisses, PixelCopies, Window
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
 from tests.api.shift import dated, pages
@@ -34,6 +34,7 @@ class Night:
         self.alarms, self.warnings, self.near = (), (), NearMisses()
         self.is_armed = self.is_publishing = True
         self.epoch, self.windows, self.saved = 0, [], 0
+        self.without_pixels = 0
         self.series, self.others, self.restarts = 1, [], ()  # `others` are the reports of further nodes.
 
     def run(self, story):
@@ -114,6 +115,7 @@ class Night:
             hits = sum(it.hits for it in self.windows)
             missing = sum(it.edge.captured - it.edge.included for it in self.windows[:-RESEND_WINDOWS])
             edge = replace(result.edge, coverage=coverage, missing=missing, hits=hits, near_misses=self.near)
+            edge = replace(edge, pixels=PixelCopies(hits, lost=self.without_pixels))
             writes = {
                 published.windows_key(self.epoch, page): msgspec.msgpack.encode(windows)
                 for page, windows in pages(self.windows).items()

@@ -109,6 +109,20 @@ def test_a_process_that_starts_at_the_end_of_a_loss_tells_of_no_second_outage():
     night.run(story)
 
 
+def test_pixels_that_were_lost_without_any_alarm_are_told_once():
+    night = Night()
+
+    async def story():
+        night.without_pixels = 7
+        for _ in range(2):
+            await asyncio.sleep(60)
+            assert await losses(night) == [Loss(0, 7)]
+            night.world.kill("a")
+            night.world.start("a")
+
+    night.run(story)
+
+
 def test_processes_whose_clocks_differ_tell_of_one_outage_with_all_its_frames():
     night = Night()
 

@@ -23,7 +23,7 @@ class Gap(NamedTuple):
 
     start: Place
     end: Place
-    frames: int
+    frames: int  # With 0, it stands for hits somewhere in the epoch that have lost their pixels.
     unix_s: float | None
 
 
@@ -59,6 +59,9 @@ class Gaps:
                 kept = gaps[:-1] if known and edge.missing > known.missing else []
                 news += (found := list(self._gaps_after(kept, result)))
                 gaps = kept + found
+            if edge.pixels.lost and not (known and known.hits_without_pixels):
+                end = frontier(result)
+                news.append(Gap((number, end[1] - 1), end, 0, result.began_unix_s))
             self._epochs[number] = _Epoch(result.run, edge.missing, edge.pixels.lost, result.leap, gaps)
         self._version = current.version
         return news

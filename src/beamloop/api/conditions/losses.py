@@ -75,6 +75,8 @@ class Losses:
         stretches = self._stretches() if gaps else []
         grown: dict[Place, Joined] = {}
         for gap in gaps:
+            if not gap.frames and any(began[0] <= gap.start[0] <= ended[0] for began, ended, _ in stretches):
+                continue
             place, at_s = bisect_right(stretches, gap.start, key=lambda it: it[0]), gap.unix_s or unix_s
             start, outage = gap.start, Joined(Event(OUTAGE, at_s, at_s, OUTAGE_TITLE), ())
             if place:
