@@ -260,3 +260,24 @@ def test_the_answer_on_saving_gives_the_minutes_of_the_fullest_disk():
         for n in (12, 9)
     ]
     assert situation_of(nodes).saving.title == "Yes, but a disk is full in about 9 min"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only what has ended can be acknowledged.")
+def test_a_loss_that_has_been_acknowledged_asks_for_no_more_action():
+    night = Night()
+
+    async def story():
+        night.alarms = ("lost: 3 batches have no copy left.",)
+        await asyncio.sleep(10)
+        night.watchers["a"].acknowledge(1e12)
+        await asyncio.sleep(10)
+        assert (await night.situation()).action.level != "critical"
+
+    night.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No condition looks for too many hits.")
+def test_a_threshold_that_makes_hits_of_noise_needs_attention():
+    whole = Coverage(100, 100, 1.0)
+    windows = [Window(0, 0, 100, whole, whole, hits=100, hits_refined=100, indexed=0)] * 30
+    assert situation_of(windows=windows).action.level != "ok"
