@@ -180,6 +180,24 @@ def test_a_tool_that_outlasts_the_beam_gives_nothing_to_the_shots_of_the_round_b
     hutch.run(story)
 
 
+def test_ids_whose_frames_were_lost_in_one_round_come_round_like_the_others(hutch_with):
+    hutch = hutch_with(lambda numbers: numbers % 1500)
+    hutch.unsent = lambda numbers: (numbers >= 300) & (numbers < 700)
+
+    async def story():
+        with api_processes(hutch, 0) as (shots,):
+            await hutch.until(lambda: hutch.captured > 250)
+            await give(shots, delays("pulse_id", range(200, 400), 1.0))
+            await hutch.until(lambda: hutch.captured > 1880)
+            assert not (await give(shots, delays("pulse_id", range(280, 320), 2.0))).unclear
+            await hutch.finish()
+            table = await table_of(hutch, shots)
+        assert table["frame"][table["delay_ps"] == 1].tolist() == [*range(200, 300)]
+        assert table["frame"][table["delay_ps"] == 2].tolist() == [*range(1780, 1820)]
+
+    hutch.run(story)
+
+
 def test_frames_with_the_id_zero_make_no_round(hutch_with):
     hutch = hutch_with(lambda numbers: np.where(numbers % 5 == 0, 0, 1000 + numbers))
 
@@ -261,6 +279,30 @@ def test_nothing_is_answered_while_saved_frames_have_no_epoch(hutch_with, monkey
             agent_runs, saved = True, set(hutch.saved)
             await shots.await_epochs()
             assert saved <= {*(await table_of(hutch, shots))["frame"].tolist()}
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(
+    reason="N3505: frames beyond a dead counter's last reading are awaited for good", strict=True
+)
+def test_the_counted_frames_can_be_read_once_the_counter_has_died(hutch_with, monkeypatch):
+    hutch, last, charted = hutch_with(lambda numbers: numbers), [], hutch_module.map_writes
+
+    def map_writes(epochs, mark):
+        if mark and mark.frame > 300:
+            last.append(mark)
+            mark = msgspec.structs.replace(last[0], beat=mark.beat, lag_s=0.05 * len(last))
+        return charted(epochs, mark)
+
+    monkeypatch.setattr(hutch_module, "map_writes", map_writes)
+
+    async def story():
+        with api_processes(hutch, 0) as (shots,):
+            await hutch.until(lambda: hutch.captured > 400)
+            hutch.unsent = lambda numbers: numbers >= 0
+            await asyncio.sleep(20)
+            await shots.await_epochs()
 
     hutch.run(story)
 

@@ -26,7 +26,6 @@ from beamloop.storage.streams import of_streams, stream_kind
 BLOCK_FRAMES = 4096
 BATCHES_AT_ONCE = 4096
 RUNS_KEPT = 16
-_NEWEST_BURSTS = 8  # If any of so many is repeated, the next ids may be too.
 _ENTRY = np.dtype([("frame", "<i8"), ("turn", "<i8"), ("id", "<i8")])
 
 
@@ -52,8 +51,10 @@ class Bursts:
 
     @property
     def come_round(self) -> bool:
-        """Whether the run's ids have a round, and its newest have been there before."""
-        return self._round_frames is not None and bool(self._repeated[-_NEWEST_BURSTS:].any())
+        """Whether the run's ids have a round, and some within the last round have been there before."""
+        if self._round_frames is None:
+            return False
+        return bool(self._firsts[-1] - self._firsts[self._repeated][-1] < self._round_frames)
 
     def meant(self, frames: Table, ids: Table, moment: Moment | None) -> tuple[Table, Table]:
         """For values that were given by these frames' ids: which may be meant for the frame, and which surely are."""
@@ -65,7 +66,7 @@ class Bursts:
         within = (first <= bursts) & (bursts < end)
         # If the span has no such burst, only an id that is unique in the whole run names a shot.
         ahead = (count == 0) & (not moment or not moment.is_recent)
-        sure = (within & (count == 1)) | (ahead & self._unique[bursts])
+        sure = (within & (count == 1)) | (ahead & self._are_unique(bursts, moment))
         return within | ahead, sure & (self._ids[bursts] == ids)
 
     def are_near(self, ids: Table, moment: Moment) -> bool:
@@ -81,8 +82,15 @@ class Bursts:
         if not moment.reach_frames:
             return len(np.unique(ids))
         ranks = self._ranks_of(np.unique(ids))
-        count, is_unique = self._count(ranks, *self._span(moment)), self._unique[self._last(ranks)]
+        count, is_unique = (
+            self._count(ranks, *self._span(moment)),
+            self._are_unique(self._last(ranks), moment),
+        )
         return int(np.count_nonzero((count > 1) | ((count == 0) & ~is_unique & (not moment.is_recent))))
+
+    def _are_unique(self, bursts: Table, moment: Moment | None) -> Table:
+        """Where ids come round, a call may have meant a pulse of its own round that has no frame."""
+        return np.asarray(self._unique[bursts] & (not moment or self._round_frames is None))
 
     def _last(self, ranks: Table) -> Table:
         """The last burst that has each of these ids."""
