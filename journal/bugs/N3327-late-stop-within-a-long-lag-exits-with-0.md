@@ -19,3 +19,6 @@ words that the setting has not settled yet.
 tester's script the stop exits with 1.
 
 **Cost.** None.
+
+**An earlier case.** The set-up of `bluesky_starts_a_motor_after_stop` requires exit status 0 of just such a late stop,
+so it no longer gets that far. A copy that requires status 1 and the words "too late" passes: nothing moves after the stop.
