@@ -15,6 +15,6 @@ Doubt alone failed on real processes, with 79 of 497 hits lost: the lane found n
 
 **Test.** The last three tests of `tests/edge/test_missed_changes.py`. The case `slow_path_to_a_lane_drops_hits_after_a_threshold` gives 0 of 471.
 
-**Cost.** Frames with three peaks keep their pixels around each change. After a command that fails, that lasts until `move_timeout_s` has passed. The reducer's allowance for near misses still bounds them.
+**Cost.** Frames with three peaks keep their pixels around each change. After a command that fails, that lasts for 2 s (N3511). The reducer's allowance for near misses still bounds them.
 
 **What is left.** That allowance can be used up. A turn of `photon_ev` by hand has no loading, so a path that is 0.25 to 1 s late is not covered there.

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from beamloop.control.reduction import LoadReduction, Reduction, ReductionLoading
+from beamloop.control.reduction import LoadReduction, Reducers, Reduction, ReductionLoading
 from beamloop.edge.protocol import BlockAnswers
 from beamloop.edge.sending.delay import Delay
 from beamloop.edge.sending.holdings import Holdings
@@ -162,10 +162,27 @@ def test_a_lane_stops_expecting_a_change_that_was_given_up(site):
         with closing(Caller(hutch.world.host("asker"), hutch.cluster.nodes("edge")[0].address)) as caller:
             request = LoadReduction(Reduction({"min_peaks": 6.0}, order=99), use=False)
             await caller.call(request, ReductionLoading, timeout_s=5)
-        await asyncio.sleep(5)
+        await asyncio.sleep(1)
         assert it.lane._reducer.change_is_due
-        await asyncio.sleep(hutch.cluster.instrument.move_timeout_s)
+        await asyncio.sleep(2)
         assert not it.lane._reducer.change_is_due
+
+    hutch.run(story)
+
+
+def test_a_lane_expects_a_change_for_as_long_as_it_is_under_way(site, monkeypatch):
+    hutch, store = (it := site("abc")).hutch, Reducers.store
+
+    async def store_slowly(*arguments):
+        await asyncio.sleep(20)
+        return await store(*arguments)
+
+    async def story():
+        await it.start()
+        monkeypatch.setattr(Reducers, "store", store_slowly)
+        await hutch.send(set={"min_peaks": 6})
+        await asyncio.sleep(15)
+        assert it.lane._reducer.change_is_due
 
     hutch.run(story)
 

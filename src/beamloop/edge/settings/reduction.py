@@ -16,7 +16,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster
-from beamloop.control.reduction import FILES, LoadReduction, Reduction, ReductionLoading
+from beamloop.control.reduction import FILES, NO_NEWS, LoadReduction, Reduction, ReductionLoading
 from beamloop.edge.protocol import IN_DOUBT_AFTER_S, Doubt, SetupNews
 from beamloop.edge.reduce_block import (
     Reduces,
@@ -43,6 +43,7 @@ log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 0.2
 BUILD_WITHIN_S = 4.0  # Raw frames are refused for at most so long, while the reducer in force is being built.
+GIVEN_UP_AFTER_S = 2.0  # For so long, agents must say that no change is under way. One such word may be old.
 LANES_CONNECT_WITHIN_S = 0.3  # After the node has started.
 LOOK_AGAIN_S = 2.0  # At files that do not give the reducer in force.
 TURN_TOLD_WITHIN_S = 0.25  # Once a knob shows a turn: for the agent to read it, commit it and tell the nodes.
@@ -75,7 +76,7 @@ class LiveReducer:
         self._coming: tuple[int, Loaded] | None = (
             None  # The order of a command under way, and what it has loaded.
         )
-        self._given_up_at, self._move_timeout_s = math.inf, cluster.instrument.move_timeout_s  # That command.
+        self._no_change_since = math.inf  # Since then, agents have said that none is under way.
         self._unreadable = self._lacks = ""  # Why the files, and why the stored setup, gave no reducer.
         self._patient_until = -math.inf
         self._starting_until = math.inf
@@ -172,13 +173,17 @@ class LiveReducer:
                     )
                 self.rate_hz = request.rate_hz or self._declared_hz
                 self.in_force.hear(wanted)
-                if (
-                    self._coming and self._host.now() > self._given_up_at
-                ):  # Lanes must not expect it for ever.
-                    self._coming = None
-                    self._announce()
+                self._forget_if_given_up(is_under_way=wanted == NO_NEWS)
                 await self.followers.followed()
         return self._report(wanted) if request.use else ReductionLoading(None)
+
+    def _forget_if_given_up(self, *, is_under_way: bool) -> None:
+        """Drop the change of a command that has failed. While lanes expect it, near misses give way to no hit."""
+        now = self._host.now()
+        self._no_change_since = math.inf if is_under_way else min(self._no_change_since, now)
+        if self._coming and now > self._no_change_since + GIVEN_UP_AFTER_S:
+            self._coming = None
+            self._announce()
 
     def _report(self, told: Reduction) -> ReductionLoading:
         """What the node's files give, and whether it and its lanes follow what the agent has `told` it."""
@@ -245,7 +250,7 @@ class LiveReducer:
         ):
             kept = Loaded(_digest_of(present), present, self._own.unused_clen_mm if self._own else None)
         self._coming = wanted.order, (loaded := await self._files.load(wanted, kept))
-        self._given_up_at = self._host.now() + self._move_timeout_s
+        self._no_change_since = math.inf
         self._announce()
         await self.followers.followed()
         return loaded
