@@ -42,6 +42,7 @@ def test_a_readbacks_lag_is_0_only_if_that_is_written(text, lag_s):
 def test_only_knobs_that_are_known_to_act_at_once_need_no_lag():
     flowing = ("dilution", "sample", "Sample", "flow_ul_min", "sample_flow", "pump_flow", "ligand_mm")
     flowing += ("ph", "temperature", "pressure", "overflow", "salt_um", "mixing_delay_ms", "valve")
+    flowing += ("dilution_x", "buffer_x", "det_concentration", "mixing_ns")
     others = ("jet_um", "distance_mm", "sample_x", "photon_ev", "pump_delay_ps", "pump_energy_uj")
     assert (
         instrument_from("".join(f"knobs.{name} = {{}}\n" for name in flowing + others)).knobs_lacking_a_lag

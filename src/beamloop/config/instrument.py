@@ -34,6 +34,10 @@ _PROMPT_KNOB = re.compile(
     r"|delay|\w+_(fs|ps|ns)"
     r"|photon_ev|transmission|attenuation|(pump|laser)_(energy_)?(nj|uj|mj)"
 )
+# These outweigh the rest of a name, as in `dilution_x` or `det_concentration`.
+_FLOW_WORDS = frozenset(
+    {"buffer", "concentration", "dilution", "flow", "flowrate", "ligand", "mixing", "substrate"}
+)
 _DETECTOR_KNOB = re.compile(r"distance_mm|(detector|det|camera_length|clen)(_\w+)?")
 # A delay in longer units, or of something else, may be a mixer's, which moves the nozzle.
 _TIMING_KNOB = re.compile(r"(pump|laser|pump_probe)_delay(_\w+)?|delay_(fs|ps|ns)")
@@ -139,6 +143,8 @@ def leeway(size: Any, tolerance: Any = 0.0) -> Any:
 
 def _acts_at_once(name: str, knob: KnobConfig) -> bool:
     """Whether that is known of it. Any other knob may act on the sample before that reaches the beam."""
+    if not _FLOW_WORDS.isdisjoint(re.findall("[a-z]+", name.lower())):
+        return False
     return knob.kind == "detector" or usual_kind(name) != "jet" or bool(_PROMPT_KNOB.fullmatch(name.lower()))
 
 
