@@ -54,3 +54,11 @@ def test_timestamps_that_do_not_span_two_series_date_nothing_too_early(time_s):
     (before := Gains()).note_saved(40, time_s - 0.4, 0.25)
     (gains := Gains(before, 100.0)).note_saved(120, time_s, 100.7)
     assert gains.confirmed(500, 100.6, RATE_HZ) == 0
+
+
+def test_a_steady_epoch_follows_the_counter_through_a_long_outage_of_saving():
+    times = np.arange(0, 400, 1 / RATE_HZ)
+    note_saved = (gains := Gains()).note_saved
+    gains.note_saved = lambda frame, time_s, now: 5 < now < 300 or note_saved(frame, time_s, now)
+    trails = [taken - reach for reach, taken in reaches(times, gains=gains)][100:]
+    assert 0 <= min(trails) <= max(trails) < 0.1 * RATE_HZ

@@ -60,7 +60,11 @@ class Gains:
 
     def note_rise(self, count_before: int, after: float, now: float) -> None:
         """The counter has risen from this count, by frames that were taken after that time."""
-        self._rises.append(_Rise(max(after, self._rises[-1].after) if self._rises else after, count_before))
+        rises = self._rises
+        rise = _Rise(max(after, rises[-1].after) if rises else after, count_before)
+        if len(rises) == MAX_COUNTS and self._saved and rises[1].after >= self._saved[-1].taken_by:
+            rises.pop()  # However long nothing is saved, the readings around the newest saved frame stay.
+        rises.append(rise)
         self.counter_rose_at = now
 
     def note_saved(self, frame: int, time_s: float, now: float) -> None:
