@@ -6,10 +6,12 @@ A jet that dipped at each move then got no verdicts ([N3137](bugs/N3137-commissi
 ## The design
 
 - **Steps within the wait are not counted as the jet's,** and neither is the time of the wait. So the jet's rate of steps stays unbiased.
+  That holds only for a stay that began with a jump. In any other, an upset takes two steps, and one that is left over is the jet's ([N3522](bugs/N3522-steps-within-waits-were-never-learnt.md)).
+  The figures below were measured before this exception.
 - **The noise is fitted twice:** to all slices, and with those of the wait set apart, where they may have any noise. The stay teaches the second fit if that is at least half as likely.
   So calm waits still teach. The stay's own verdict gives the second fit a weight of only 0.005, and goes on fearing a rough jet.
 - **A step within the default wait is an upset's end** if the jet would have stepped so soon with a chance of under 0.75%, or 1.5% once the shift has shown more such ends than steps.
-  A young shift counts as having had 0.7 steps in 120 s.
+  A young shift counts as having had 0.7 steps in 120 s. A lone step in a stay that began at the old level may always be the jet's.
 
 The last rule costs truth. A gain of 3.5 times behind a dip to a quarter gives nearly the frames of an idle move and a step of the jet.
 These are false verdicts among the first 12 idle moves of 24 shifts, at 2 kHz with the default wait.

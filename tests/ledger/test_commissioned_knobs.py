@@ -19,10 +19,11 @@ from tests.control.bench import Bench
 MEASURED = Commissioning("jet_um", 0.6, 59, last_epoch=10)
 
 
-async def start_ledger(bench, cluster=None):
+async def start_ledger(bench, cluster=None, moves=None):
     cluster = cluster or bench.cluster
     bench.world.kill("ledger")
     memory, host = KnobMemory(cluster.instrument.knobs), bench.world.host("ledger")
+    memory.learn(moves or {})
     knobs = CommissionedKnobs(host, cluster, memory)
     await knobs.restore()
     host.spawn(knobs.run(open_store(host, cluster), lambda: True))
@@ -110,5 +111,21 @@ def test_the_newest_record_of_a_knob_outlasts_resuming_and_deleting(tmp_path, ne
         )
         in_store = commissioned.decoded(await bench.store.get(commissioned.KEY))
         assert in_store == {"jet_um": replace(newest, last_epoch=-1)}
+
+    bench.run(story)
+
+
+def test_the_old_upsets_of_a_resumed_experiment_do_not_revoke_a_newer_measurement(tmp_path):
+    bench, upset = Bench(recorded=True), Move(20.0, jumped=True, held_s=2.0, sudden=True)
+    cluster = replace(bench.cluster, folder=str(tmp_path), earlier_experiments=("default",))
+    (folder := replace(cluster, experiment="second").experiment_folder / "ledger0").mkdir(parents=True)
+    (folder / FILE_NAME).write_bytes(commissioned.encoded({"jet_um": MEASURED}))
+
+    async def story():
+        memory, knobs = await start_ledger(bench, cluster, {"jet_um": {30: upset}})
+        assert memory.upset_s(["jet_um"], 32) == 0.6 and not knobs.alarms()
+        memory.learn({"jet_um": {32: upset}})
+        await asyncio.sleep(3)
+        assert knobs.alarms()
 
     bench.run(story)

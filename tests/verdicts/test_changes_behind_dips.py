@@ -89,3 +89,14 @@ def test_the_limits_of_real_changes_hold_the_truth_and_none_is_called_the_same(n
     case = replace(next(it for it in SIZES if it.name == name), rate_hz=2000)
     changes = changes_of(case, runs=6, moves=10, seconds=8, longest_s=0.0)
     assert sum(bool(change.wrong) or "yield_" in change.change_uncovered for change in changes) <= 3
+
+
+@pytest.mark.parametrize("declared_s", [None, 8.0])
+def test_a_jet_whose_own_steps_fall_within_the_waits_is_learnt_to_step(declared_s):
+    shift, calm = DirectShift(1, 1000, declared_s=declared_s), Setting(0.3, 12, sigma=0.0)
+    list(shift.run(calm))
+    stepping = replace(calm, twofold_step_s=1.0 if declared_s is None else 4.0)
+    for change in (changes := [Change(calm, stepping) for _ in range(6)]):
+        watch(shift, change)
+    assert sum(bool(change.wrong) for change in changes) <= 2
+    assert shift.review.evidence(shift.review.current).lessons.steps >= 4

@@ -76,3 +76,11 @@ def test_a_later_measurement_does_not_change_the_wait_of_a_move(waits, wait_s):
     verdicts(review, 0, level(0.2, 15), 0.0)
     found = verdicts(review, 1, DIP, 1.0, **waits)
     assert found[-1].wait_s == wait_s and not is_called(found)
+
+
+@pytest.mark.xfail(strict=True, reason="N3521: a short stay of the same knob still serves as a reference.")
+def test_a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset():
+    review = new_review()
+    verdicts(review, 0, level(0.2, 15), 0.0)
+    verdicts(review, 1, level(0.14, 1.5), 1.0, jet_um=Wait())
+    assert not is_called(verdicts(review, 2, np.r_[level(0.14, 2.5), level(0.6, 8)], 2.0, jet_um=Wait()))

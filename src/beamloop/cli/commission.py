@@ -62,9 +62,17 @@ def commission(
             typer.confirm("Begin?", abort=True, err=True)
         endings = signal.SIGTERM, signal.SIGHUP  # They take the knob back, like Ctrl-C.
         usual = {it: signal.getsignal(it) for it in endings if signal.getsignal(it) != signal.SIG_IGN}
+
+        def end(*_: object) -> None:
+            for (
+                number
+            ) in usual:  # `timeout` and shells send theirs twice, which must not cut the way back short.
+                signal.signal(number, signal.SIG_IGN)
+            raise KeyboardInterrupt
+
         try:
             for number in usual:
-                signal.signal(number, signal.default_int_handler)
+                signal.signal(number, end)
             with console.status("") as status:
                 outcome = client.commission(plan, progress=lambda words: status.update(plain(words)))
         except KeyboardInterrupt:

@@ -52,12 +52,22 @@ class CommissionedKnobs:
         ]
 
     async def restore(self) -> None:
-        if self._cluster.earlier_experiments:
-            self._take(await self._host.offload(of_site, self._cluster))
+        """The memory must have this ledger's moves already."""
         try:
             self._take(await self._host.offload(self._read))
         except (OSError, msgspec.DecodeError) as error:
             log.warning("%s cannot be read, so it waits for the control store's copy: %s", FILE_NAME, error)
+        if self._cluster.earlier_experiments:
+            self._take(self._since_last_run(await self._host.offload(of_site, self._cluster)))
+
+    def _since_last_run(self, site: ByKnob) -> ByKnob:
+        """The records that are news here. This experiment's moves so far came before them, and cannot revoke them."""
+        moves, own = self._memory.newest(), self._by_knob
+        return {
+            knob: replace(record, last_epoch=max([-1, *moves.get(knob, ())]))
+            for knob, record in site.items()
+            if knob not in own or record != replace(own[knob], last_epoch=-1)
+        }
 
     async def run(self, store: Store, is_active: Callable[[], bool]) -> NoReturn:
         """A copy that cannot be written is tried again."""

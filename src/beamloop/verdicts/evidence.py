@@ -174,14 +174,6 @@ def weigh(
     stay, cuts = whole.between(first, end), [place - first for place in bounds[1:-1]]
     # Without an upset, the level at the move rests on the slices up to the first step.
     start = quick = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
-    early_s = max(bound.reach_s + SHORTEST_PART_S, BURST_S)
-    if (within := [cut for cut in cuts if cut * slice_s <= early_s]) or bound.seconds:
-        last_s = max(within, default=0) * slice_s
-        fitted = bound._replace(jet_may_step=_may_be_the_jets(last_s, bound, earlier))
-        if last_s > bound.reach_s:
-            fitted = fitted._replace(seconds=last_s, is_known=True)
-        part = stay.between(0, [*cuts, len(stay)][len(within)])
-        start = part.at_start(oldest, fitted, within, may_grow=len(part) == len(stay))
     jumps_from = partial(
         find_jumps,
         stay,
@@ -195,10 +187,24 @@ def weigh(
         learn=lambda part: part.learn(before, profile, [])[0],
     )
     jumps, unreturned = followed_up(earlier.log_values, earlier.unreturned, size * slice_s, jumps_from)
+    early_s = max(bound.reach_s + SHORTEST_PART_S, BURST_S)
+    if (within := [cut for cut in cuts if cut * slice_s <= early_s]) or bound.seconds:
+        last_s = max(within, default=0) * slice_s
+        is_lone = len(within) == 1 and not jumps
+        fitted = bound._replace(jet_may_step=_may_be_the_jets(last_s, bound, earlier, is_lone=is_lone))
+        if last_s > bound.reach_s:
+            fitted = fitted._replace(seconds=last_s, is_known=True)
+        part = stay.between(0, [*cuts, len(stay)][len(within)])
+        start = part.at_start(oldest, fitted, within, may_grow=len(part) == len(stay))
     sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
     if sizes and jumps and cuts[0] * slice_s < max(PROMPT_S, bound.wait_s):
         sizes[0] = 0.0
     upset_steps = sum(step.place <= doubted for step in found)
+    if (
+        not jumps
+    ):  # The stay began at the old level, so an upset takes two steps. One that is left over is the jet's.
+        upset_steps -= upset_steps % 2
+    waited_s = np.count_nonzero(hits.trials[:doubted]) * slice_s if jumps else 0.0
     upset_end = min(first + round(start.upset_s / slice_s), end - 1)
     last = mean if is_open else whole.between(max(bounds[-2], upset_end), size).at_end(newest)
     lessons = Lessons(
@@ -215,7 +221,7 @@ def weigh(
         unreturned,
         earlier.shams,
         upset_steps=earlier.upset_steps + upset_steps,
-        waited_s=earlier.waited_s + np.count_nonzero(hits.trials[:doubted]) * slice_s,
+        waited_s=earlier.waited_s + waited_s,
     )
     if not is_open:
         steady_from = max(upset_end, end - FIT_SLICES)
@@ -245,15 +251,18 @@ def weigh(
     )
 
 
-def _may_be_the_jets(step_s: float, bound: UpsetBound, earlier: Lessons) -> bool:
-    """Whether the last step this soon after a move may be the jet's own, and not an upset's end. 0: none was found."""
+def _may_be_the_jets(step_s: float, bound: UpsetBound, earlier: Lessons, *, is_lone: bool) -> bool:
+    """Whether the last step this soon after a move may be the jet's own, and not an upset's end. 0: none was found.
+
+    It `is_lone` if neither a jump at the move nor another step came before it.
+    """
     if step_s > bound.reach_s + SHORTEST_PART_S:
         return True
     if bound.is_known:
         return earlier.chance_of_step(bound.reach_s, only_sure=True) >= GAP_RISK
     # A guessed wait is too long to rule out the steps of a usual jet, which a young shift has not shown yet.
     risk = GAP_RISK if earlier.upset_steps > earlier.steps else FIRST_UPSET_RISK
-    return not step_s or earlier.chance_of_step(step_s, unshown=UNSHOWN_STEPS) >= risk
+    return not step_s or is_lone or earlier.chance_of_step(step_s, unshown=UNSHOWN_STEPS) >= risk
 
 
 def _log_values(levels: Levels) -> dict[str, float]:

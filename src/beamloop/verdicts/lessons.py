@@ -22,7 +22,7 @@ class Lessons:
     resolution: Floats = field(default_factory=lambda: CRYSTALS.first_belief)
     repeat: float = 0.5  # The chance that a frame shows the same crystal, or the same gap, as the one before.
     profile: Profile = field(default_factory=Profile)
-    steps: int = 0  # Those within a move's wait are left out, since they may be part of its upset.
+    steps: int = 0  # Those that may be part of an upset within a move's wait are left out.
     watched_s: float = 0.0
     log_values: dict[str, float] = field(default_factory=dict)  # Of each metric, at the end of the epoch.
     # Of the newest steps, on the log scale. 0 if one is unsure, or may be the end of an upset.
