@@ -68,3 +68,11 @@ def test_a_frame_that_a_module_missed_costs_only_that_modules_pixels(tmp_path):
     assert (file.events.tolist(), file.cells.tolist()) == ([0, 1, 3], [15, 0, 0])
     assert [frame[::8, 0].tolist() for frame in file.frames()] == [[3000, 3000], [3000, 0xFFFF], [3000, 3000]]
     assert "missed 2 frames" in file.notes[0]
+
+
+def test_cell_255_is_an_ordinary_one_in_a_detector_with_hundreds_of_cells(tmp_path):
+    with h5py.File(tmp_path / "run.cxi", "w") as file:
+        file["entry_1/data_1/data"] = np.ones((4, 8, 16), "u2")
+        file["entry_1/cellId"] = np.arange(253, 257, dtype="u2")
+    file = open_frames(tmp_path / "run.cxi", None)
+    assert (file.events.tolist(), file.notes) == ([0, 1, 2, 3], ())

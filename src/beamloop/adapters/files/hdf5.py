@@ -27,7 +27,8 @@ from beamloop.science.reduction.masks import ValueLimits, counts_are_signed
 from beamloop.science.reduction.photons import Array
 
 _USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
-_NO_CELL = 255  # At European XFEL, of a frame that a module has missed. Its pixels are zeros.
+_NO_CELL = 255  # At European XFEL, of a frame that a JUNGFRAU's module has missed. Its pixels are zeros.
+_JUNGFRAU_CELLS = 16
 
 
 @dataclass(frozen=True)
@@ -121,7 +122,7 @@ def open_hdf5(
         notes += tuple(_other_place(file, geometry, parts[0].series))
         events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
         listed = _listed_cells(file, series, ignored)
-        missed = np.zeros((series.count, 1), bool) if listed is None else listed == _NO_CELL
+        missed = np.zeros((series.count, 1), bool) if listed is None else _missed(listed)
         if n_missed := int(missed[events].any(axis=1).sum()):
             if not (len(parts) == 1 and series.axes.modules and missed.shape[1] == series.stored_shape[0]):
                 missed = missed.any(axis=1, keepdims=True)  # Nothing says which pixels are that module's.
@@ -326,6 +327,12 @@ def _listed_cells(file: Any, series: Series, ignored: Collection[str]) -> Array 
     if (cells := fields.first("memoryCell|cellId")) is None or cells.shape[:1] != (series.count,):
         return None
     return np.asarray(cells[()].reshape(series.count, -1))
+
+
+def _missed(cells: Array) -> Array:
+    """An AGIPD, LPD or DSSC has hundreds of cells, and the number of no cell is an ordinary one there."""
+    has_none = cells == _NO_CELL
+    return np.asarray(has_none & (cells[~has_none] < _JUNGFRAU_CELLS).all())
 
 
 def _corrected(frame: Array, event: int, readers: list[_PartReader]) -> Array:
