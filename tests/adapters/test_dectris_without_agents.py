@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.gateway.receiver import Receiver
 from beamloop.adapters.gateway.series import SeriesRegister
 from beamloop.adapters.unplaced import find_unplaced
 from beamloop.config.cluster import Node
@@ -331,6 +332,26 @@ def test_a_forgotten_series_of_a_gateway_is_counted_from_its_first_image():
     async def story():
         await forget_held_series(beamline, saved=[1, 2])
         await beamline.until_included(5)
+
+    beamline.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Only the gateway knew that the series began above frame 0.")
+def test_a_forgotten_series_that_began_above_zero_lacks_no_frame(monkeypatch):
+    beamline, sighting = Marked(), Receiver._sighting
+
+    async def story():
+        await beamline.send([1], "gateway")
+        beamline.world.kill("agent")
+        with monkeypatch.context() as patch:  # As a source does in the middle of a pattern of tags.
+            patch.setattr(Receiver, "_sighting", lambda *it: replace(sighting(*it), first_frame=3))
+            beamline.sockets["gateway"] += [start(2), *frames(3, 4, series=2), end(2)]
+            await asyncio.sleep(2)
+        beamline.replace("gateway")
+        beamline.world.start("agent")
+        await beamline.send([3], "gateway")
+        await beamline.until_included(4)
+        assert sum(it.edge.coverage.captured for it in beamline.results) == 4
 
     beamline.run(story)
 

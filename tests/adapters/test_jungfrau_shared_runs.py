@@ -221,16 +221,33 @@ def test_a_passing_fault_at_the_start_costs_no_tag(place, edges_have_boards, fau
     assert len(site.frames) == 200
 
 
-def test_all_machines_know_a_port_that_one_of_them_lacks():
+def dead_ports_after(*deaf):
+    """What each of two machines wants masked, after one acquisition for each set of (machine, port)."""
     site, dead = Site(0, 2, n_ports=2), []
 
     async def story():
-        for site.deaf in {(0, 1)}, set():
+        for site.deaf in deaf:
             await site.acquire(8 * RATE_HZ)
             dead.append([machine.coordinator.dead_ports for machine in site.machines.values()])
 
     site.play(story)
-    assert dead == [[{1}, {1}], [set(), set()]]
+    return dead
+
+
+def test_all_machines_know_a_port_that_one_of_them_lacks():
+    assert dead_ports_after({(0, 1)}, set()) == [[{1}, {1}], [set(), set()]]
+
+
+def test_machines_that_lack_different_ports_do_not_mask_the_whole_detector():
+    assert dead_ports_after({(0, 0), (1, 1)}, {(0, 0)}) == [[None, None], [{0}, {0}]]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A machine without frames goes on naming the ports that it last lacked."
+)
+def test_a_machine_that_gets_no_more_frames_keeps_no_port_masked():
+    silent = {(0, 0), (0, 1)}
+    assert dead_ports_after({(0, 0)}, silent, silent, silent)[-1][1] == set()
 
 
 @pytest.mark.xfail(strict=True, reason="An acquisition that began a shot later has the very same headers.")

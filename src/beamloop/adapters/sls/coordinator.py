@@ -64,7 +64,7 @@ class Coordinator:
 
     @property
     def dead_ports(self) -> set[int] | None:
-        """On any machine. None until enough frames have been seen."""
+        """On any machine. None until enough frames have been seen, and if most ports are dead on some machine."""
         return self._shared.dead_ports if self._shared else self.acquisitions.dead_modules.ports
 
     def hang_up(self) -> None:

@@ -17,6 +17,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
+from beamloop.adapters.files.sls_ports import LEAST_SHARE
 from beamloop.adapters.gateway.notes import Notes
 from beamloop.adapters.gateway.serving import alongside
 from beamloop.adapters.sls import troubles
@@ -48,8 +49,8 @@ class SharedRuns:
         self._matching = Matching(len(counters), cluster.detector.rate_hz)
         self._board, self._boards = ClaimBoard(host), Boards(host, cluster.nodes("edge"), counters)
         others = [Caller(host, address) for other, address in enumerate(counters) if other != place]
-        self.lockstep = SharedLockstep(n_ports, others)
-        self.dead_ports: set[int] | None = None  # On any machine. None until this one has told of its own.
+        self._n_ports, self.lockstep = n_ports, SharedLockstep(n_ports, others)
+        self.dead_ports: set[int] | None = None  # On any machine. None if the mask is to stay as it is.
         self.waiting = deque[Handed]()
         self._notes = Notes(host)
         self._noted = (
@@ -108,7 +109,9 @@ class SharedRuns:
         )
         with suppress(Unreachable):
             heard = await self._tell(told)
-            self.dead_ports = None if dead is None else heard.dead_ports
+            # Machines that lack different ports must not mask the whole detector between them.
+            is_enough_left = len(heard.dead_ports) <= (1 - LEAST_SHARE) * self._n_ports
+            self.dead_ports = heard.dead_ports if dead is not None and is_enough_left else None
 
     async def _settle(self, key: str, recent: Mapping[str, Seen], is_pressed: Callable[[], bool]) -> None:
         began_at, ballot = self._host.now(), 0
