@@ -626,3 +626,21 @@ def test_an_acquisition_is_saved_though_only_the_ports_send_it_that_lacked_the_o
         it.wait(1)
     assert it.captured() == [30] * 3
     assert it.saved() == 90
+
+
+@pytest.mark.xfail(strict=True, reason="A port that lost a whole acquisition comes from the same end.")
+def test_a_backlog_in_which_a_port_lacks_one_of_two_like_acquisitions_joins_none_unmarked():
+    it = Bench()
+    it.shots(range(30))
+    it.end(*it.ports)
+    it.clear_at = it.now
+    it.wait(5)
+    for index in range(30):  # Port 0 sends the second acquisition, and port 1 the third.
+        for port in it.ports:
+            it.send(port, index)
+    it.end(*it.ports)
+    for index in range(30):
+        it.send(0, index)
+    it.end(0)
+    it.wait(3)
+    assert {image.tag for image in it.images[30:60]} == {JOIN_IN_DOUBT}
