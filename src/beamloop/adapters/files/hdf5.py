@@ -125,7 +125,8 @@ def open_hdf5(
         missed = np.zeros((series.count, 1), bool) if listed is None else _missed(listed)
         if n_missed := int(missed[events].any(axis=1).sum()):
             if not (len(parts) == 1 and series.axes.modules and missed.shape[1] == series.stored_shape[0]):
-                missed = missed.any(axis=1, keepdims=True)  # Nothing says which pixels are that module's.
+                # Nothing says which pixels are that module's.
+                missed = np.asarray(missed.any(axis=1, keepdims=True))
             if not len(events := events[~missed[events].all(axis=1)]):
                 raise InputError(f"Every frame of {path} was missed: its storage cell is {_NO_CELL}.")
             notes += (
