@@ -16,7 +16,7 @@ by then drops out, whatever the detector does next (`counter/gains.py`).
 | Never go beyond a saved frame | Not built again: it failed for N626. Every move during a backlog or an outage of the edge would give all unsaved frames to its transition, and N3115 could not be met |
 | Leave pauses out of the running time | Not built: it misses a falling rate, and takes pulse trains for pauses |
 | The counter's rise since the newest frame alone | It lost up to one reading, and all of a gap between readings. A test of a transition's length gave 616 and then 134 ms, against 120 |
-| **The same, narrowed by the eight frames before** | That test passes. The agent asks for a run's first ten frames every 0.1 s |
+| **The same, narrowed by the eight frames before** | That test passes. The agent asks for a run's first ten frames every 0.02 s (N3514) |
 
 **Test.** `tests/control/test_high_counter.py`: pauses from 0.03 to 60 s, falling rates, bursts and random times, with quick and slow saving. The case `high_counter_and_short_pause_mislabel_frames` gives 0 of 7 wrong epochs.
 

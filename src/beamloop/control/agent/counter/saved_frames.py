@@ -68,7 +68,7 @@ def _compare_every_s(counting: Counting, now: float) -> float:
     rests = now > counting.gains.counter_rose_at + AWAITED_EVERY_S
     if counting.unconfirmed_s(now) > (0 if rests else TRAILS_S):
         return AWAITED_EVERY_S
-    return ASK_SLOWLY_EVERY_S if counting.gains.has_few_frames else COMPARE_EVERY_S
+    return ASK_EVERY_S if counting.gains.has_few_frames else COMPARE_EVERY_S
 
 
 async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Caller) -> None:
