@@ -142,6 +142,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Verdicts
 
+- [An upset within its wait teaches nothing](upsets-teach-nothing.md)
 - [A wait belongs to its move](a-wait-belongs-to-its-move.md)
 - [The last cases over 5% of false verdicts](the-last-cases-over-five-percent.md)
 - [A verdict judges the move, and not the minute](judging-the-move.md)
@@ -194,6 +195,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Viewers
 
+- [Counting loss from frames](loss-from-frames.md)
 - [The dashboard](dashboard.md)
 - [A live view from what is stored anyway](live-view.md)
 - [A thousand viewers, and quick commands](many-viewers.md)
@@ -214,6 +216,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 ## Testing
 
+- [The bug round after 0.7.0](bug-round-of-0.8.0.md)
 - [The audit of release 0.7.0](audit-of-0.7.0.md)
 - [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
 - [Tiers of tests, and cores of their own](test-tiers.md)

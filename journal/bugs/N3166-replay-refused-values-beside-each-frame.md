@@ -13,3 +13,6 @@
 **Test.** `test_a_scalar_beside_each_frame_is_its_value`. The case `replay_refuses_values_that_lie_beside_each_frame` passes.
 
 **Cost.** None.
+
+**The second half.** What a source printed reached its log only at its end, since Python buffered it. `up` now starts its processes
+unbuffered (`deploy/supervisor::what_a_process_prints_is_in_its_log_while_it_runs`). The case `what_the_source_prints_is_not_in_the_log` passes.

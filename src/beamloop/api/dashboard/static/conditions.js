@@ -86,7 +86,6 @@ function lossText(loss) {
 
 function eventItem({ code, since_unix_s, until_unix_s, title, details, loss }) {
   const cost = code === "outage" ? lossText(loss) : "";
-  const named = code === "node_restarted" ? details : details.filter((it) => it.startsWith("No answer from"));
-  const text = [`${clockTime(since_unix_s)} to ${clockTime(until_unix_s)}: ${title}.`, ...named].join(" ");
-  return element("li", { title: details.join("\n") }, text + cost);
+  const text = [`${clockTime(since_unix_s)} to ${clockTime(until_unix_s)}: ${title}.`, ...details].join(" ");
+  return element("li", {}, text + cost);
 }

@@ -1,0 +1,43 @@
+# The bug round after 0.7.0
+
+All finders, fixers and testers were models. [bugs/README.md](bugs/README.md) has the state of each bug, and each bug's file has its cost.
+
+## First pass: rank 1 by its causes
+
+Three testers attacked 0.7.0 for about 45 minutes each, on real processes with four cores each, while others fixed the listed bugs.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core under faults | N3301 to N3306 | Eight storms on both stores, with 151 faults, about 305,000 frames and 97,000 results. No acknowledged frame was lost, none was counted twice or mislabelled, and coverage never fell |
+| Clients and connectors | N3321 to N3330 | 232 commands and 50 stops under faults moved nothing twice. 19 trials and holds, 8 tunes and 34 DECTRIS series were right. Ice, near misses and thresholds gave no false verdict |
+| The operator's tools | N3341 to N3347 | Restores, the replacement of every disk, the retirement of every node and a lack of inodes lost no hit |
+
+### Speed
+
+Three runs each, in turn, on a quiet machine of 32 cores. The code was 143876eb, which has the fixes of the saving path and of the reducer.
+
+| | 0.7.0 (3110098a) | After the fixes |
+|---|---|---|
+| `storage.pixel_path --cores 12 --lanes-per-edge 4`, hits/s | 329, 531, 517 | 525, 526, 520 |
+| The slowest 1% of its acknowledgements, s | 2.4, 1.3, 1.7 | 1.0, 0.8, 0.8 |
+| `system.whole_machine --shares 0.8`, frames/s saved | 6,439, 6,831, 6,604 | 7,066, 7,088, 6,782 |
+| The reducer alone, frames/s | 11,181, 10,992, 10,886 | 11,349, 11,345, 11,559 |
+| The slowest 1% from capture to a viewer, s | 0.74, 0.57, 0.57 | 0.61, 0.64, 0.64 |
+
+The host took more time from the runs of 0.7.0, above all from the first, so this shows no cost, and no gain either. Neither holds 80% of the reducer's rate.
+On one core, N3112's fix made a blank 7 to 10% dearer, which these runs do not show.
+
+### Leads that nobody followed
+
+- Exporting a stopped cluster probably blocks `up` until it ends. Earlier experiments are never trimmed. Deleting a copy such as `experiments/a.bak` may mark the real one deleted.
+- A stop that was retried on a paused IOC once halted a later turn by hand. One stale moment at a Bluesky trigger's deadline fails the scan. Manual knobs may revert to `start` in a new experiment.
+- Under a limit on its address space, an edge node once hung without ending. A node's `MemoryError` rejects a block, which the lane then gives up without trying another node.
+- One pulse id that is out of order makes every `add_values` sort the whole run again. A value that is named like a knob takes that knob's tolerance.
+- Not tried: tokens and HTTPS, NFS, limits of a cgroup, and racks in an overload of the processors.
+
+### Not done
+
+- The holes N708 to N712 and N874, and N608, N696, N2162, N2163, N2722 and N714.
+- N651 and N3032: the proposed cure changes the timing of about twelve earlier cases that declare `upset_s = 0`. The 5% was measured again on only five pairs of jet and wait.
+- Codes on alarms, clock errors for simulated hosts, the checker of the first screen, and the healthy run of ten minutes.
+- 500 seeds of the new faults of published results, of which nine were run. The JUNGFRAU 4M at 2,200 frames/s. The older bugs of indexing and merging.
