@@ -319,7 +319,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1151](N1151-programs-that-started-together-chose-the-same-port.md) | 3 | fixed |
 | [N1152](N1152-a-late-port-stayed-masked.md) | 2 | fixed |
 | [N1153](N1153-a-step-of-the-pedestal-passed-for-beam.md) | 2 | fixed |
-| [N1154](N1154-drift-rounded-the-wrong-way.md) | 3 | open |
+| [N1154](N1154-drift-rounded-the-wrong-way.md) | 3 | fixed in part |
 | [N1155](N1155-one-shots-mask-refused-a-replay.md) | 3 | fixed |
 | [N1156](N1156-a-stray-gave-an-ended-series-a-tail.md) | 2 | fixed |
 | [N1157](N1157-single-shots-misdated-the-next-series.md) | 2 | fixed |
@@ -335,7 +335,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1253](N1253-a-store-restart-waited-for-every-old-verdict.md) | 3 | fixed |
 | [N1301](N1301-per-photon-calibration-was-rescaled.md) | 2 | fixed |
 | [N1302](N1302-wide-compressed-frames-overflowed.md) | 2 | fixed |
-| [N1320](N1320-drift-within-a-module.md) | 2 | fixed |
+| [N1320](N1320-drift-within-a-module.md) | 2 | fixed in part |
 | [N1321](N1321-acquisition-after-a-restarted-module-was-lost.md) | 2 | fixed |
 | [N1322](N1322-restart-after-a-clock-step-split-a-run.md) | 3 | fixed |
 | [N1401](N1401-cancelled-trial-makes-its-waiting-turn.md) | 3 | fixed |
@@ -528,6 +528,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3027](N3027-acquisitions-that-were-set-back-were-refused.md) | 2 | fixed in part |
 | [N3034](N3034-commissioning-found-upsets-that-were-not-there.md) | 2 | fixed |
 | [N3040](N3040-scales-of-a-time-series.md) | 2 | open |
+| [N3041](N3041-conditions-that-stay.md) | 2 | open |
+| [N3042](N3042-noise-as-hits.md) | 2 | open |
 | [N3051](N3051-gateways-that-were-cut-apart-made-two-runs.md) | 2 | fixed in part |
 | [N3101](N3101-pause-with-a-high-counter.md) | 1 | fixed in part |
 | [N3102](N3102-late-lane-stored-hits-as-blanks.md) | 1 | fixed |
@@ -540,7 +542,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3109](N3109-trimming-deleted-rows.md) | 2 | fixed |
 | [N3110](N3110-acknowledged-frames-were-briefly-called-missing.md) | 2 | fixed |
 | [N3111](N3111-half-built-connection.md) | 3 | fixed |
-| N3112 | 1 | open |
+| [N3112](N3112-a-module-stored-a-photon-high.md) | 1 | fixed |
 | [N3113](N3113-lanes-stopped-reducing.md) | 2 | fixed |
 | N3114 | 2 | open |
 | [N3115](N3115-new-series-lengthened-transitions.md) | 3 | fixed in part |
@@ -561,11 +563,11 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3136](N3136-forgotten-commissioning-came-back.md) | 1 | fixed |
 | [N3137](N3137-commissioning-stopped-all-verdicts.md) | 1 | fixed |
 | [N3138](N3138-a-gain-behind-a-short-dip-was-never-called.md) | 2 | fixed |
-| N3139 | 2 | open |
-| N3140 | 2 | open |
+| [N3139](N3139-wait-gives-up-on-a-move-that-the-next-series-judges.md) | 2 | fixed |
+| [N3140](N3140-bluesky-judges-two-knobs-against-the-way-between.md) | 2 | fixed |
 | [N3141](N3141-a-stop-acted-twice.md) | 1 | fixed in part |
-| N3142 | 2 | open |
-| N3143 | 3 | open |
+| [N3142](N3142-lost-control-disk-strands-a-trial.md) | 2 | fixed |
+| [N3143](N3143-many-armings-outdate-a-move.md) | 3 | fixed |
 | [N3150](N3150-an-overload-never-ended.md) | 1 | fixed |
 | [N3151](N3151-a-silent-machine-shifted-the-tags.md) | 1 | fixed in part |
 | [N3152](N3152-quick-acquisitions-shared-a-run.md) | 1 | fixed in part |
@@ -594,14 +596,14 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3177](N3177-dry-wells-left-the-rates.md) | 1 | fixed |
 | [N3178](N3178-a-stepped-stage-could-not-be-binned.md) | 2 | fixed |
 | [N3179](N3179-a-negative-monitor-was-said-to-read-zero.md) | 2 | The words are fixed. A negative monitor still gives no hit r |
-| N3180 | 1 | open |
-| N3181 | 1 | open |
-| N3182 | 1 | open |
-| N3183 | 1 | open |
-| N3184 | 2 | open |
-| N3185 | 2 | open |
-| N3186 | 3 | open |
-| N3187 | 3 | open |
+| [N3180](N3180-loss-in-bursts.md) | 1 | fixed |
+| [N3181](N3181-dead-lane-at-arming.md) | 1 | fixed |
+| [N3182](N3182-unwatched-loss-understated.md) | 1 | fixed |
+| [N3183](N3183-nothing-was-lost.md) | 1 | fixed |
+| [N3184](N3184-order-from-clocks.md) | 2 | fixed |
+| [N3185](N3185-logbook-of-the-shift-report.md) | 2 | fixed |
+| [N3186](N3186-old-turns-by-hand.md) | 3 | fixed |
+| [N3187](N3187-false-alarms.md) | 3 | fixed |
 | [N3190](N3190-init-handed-out-the-lane-secret.md) | 1 | fixed |
 | [N3191](N3191-new-experiment-edited-the-metadata.md) | 1 | fixed |
 | [N3192](N3192-one-bad-disk-kept-up-from-starting.md) | 1 | fixed |
@@ -610,36 +612,36 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3195](N3195-stopped-cluster-without-a-folder.md) | 2 | fixed |
 | [N3196](N3196-systemd-stopped-every-node.md) | 2 | fixed |
 | [N3197](N3197-on-part-ran-twice-at-once.md) | 2 | fixed |
-| N3198 | 3 | open |
-| N3201 | 1 | open |
+| [N3198](N3198-follow-on-a-full-disk-and-the-pvs-unit.md) | 3 | fixed |
+| [N3201](N3201-stopped-trial-is-called-better.md) | 1 | fixed |
 | [N3202](N3202-a-map-painted-what-was-not-shot.md) | 1 | fixed |
-| N3203 | 2 | open |
+| [N3203](N3203-best-names-a-setting-that-was-just-beaten.md) | 2 | fixed |
 | [N3204](N3204-the-preview-favoured-near-misses.md) | 2 | fixed |
-| N3205 | 2 | open |
-| N3206 | 2 | open |
-| N3207 | 2 | open |
-| N3208 | 2 | open |
-| N3209 | 2 | open |
+| [N3205](N3205-rejected-command-misplaces-a-trials-motor.md) | 2 | fixed |
+| [N3206](N3206-long-note-cut.md) | 2 | fixed |
+| [N3207](N3207-yes-on-contrary-evidence.md) | 2 | fixed |
+| [N3208](N3208-no-outlasts-its-cause.md) | 2 | fixed |
+| [N3209](N3209-events-keep-only-the-end.md) | 2 | fixed |
 | [N3210](N3210-not-enough-while-crystals-waited.md) | 2 | fixed |
-| N3211 | 3 | open |
-| N3212 | 3 | open |
-| N3213 | 3 | open |
-| N3214 | 3 | open |
+| [N3211](N3211-the-demo-cannot-show-jet-off.md) | 3 | open |
+| [N3212](N3212-logbook-hides-older-entries.md) | 3 | fixed in part |
+| [N3213](N3213-stopped-trial-is-said-to-have-kept-a-setting.md) | 3 | fixed |
+| [N3214](N3214-going-back-asks-for-a-default-threshold.md) | 3 | fixed |
 | [N3215](N3215-old-figures-stood-under-a-new-choice.md) | 3 | fixed |
-| N3216 | 3 | open |
-| N3301 | 1 | open |
+| [N3216](N3216-advice-to-test-a-move-does-not-work.md) | 3 | fixed |
+| [N3301](N3301-falling-rate-with-a-high-counter.md) | 1 | fixed |
 | [N3302](N3302-a-passing-error-erased-the-checkpoint.md) | 2 | fixed |
 | [N3303](N3303-rearming-was-taken-for-a-leap.md) | 3 | fixed |
 | [N3304](N3304-tune-began-against-an-outdated-epoch.md) | 1 | fixed |
 | [N3305](N3305-new-agent-restarted-the-time-limit.md) | 2 | fixed |
-| N3306 | 3 | open |
-| N3321 | 2 | open |
-| N3322 | 2 | open |
+| [N3306](N3306-one-slow-store-node.md) | 3 | fixed |
+| [N3321](N3321-find-best-measures-its-first-position-in-the-upset.md) | 2 | fixed |
+| [N3322](N3322-confirmation-for-a-lost-agent-vouches-for-a-knob.md) | 2 | fixed |
 | [N3323](N3323-a-tag-without-hits-had-no-contrast.md) | 3 | fixed |
-| N3324 | 3 | open |
-| N3325 | 3 | open |
-| N3326 | 2 | open |
-| N3327 | 2 | open |
+| [N3324](N3324-wait-for-move-returns-within-a-manual-knobs-lag.md) | 3 | fixed |
+| [N3325](N3325-result-pv-does-not-name-the-sample.md) | 3 | fixed |
+| [N3326](N3326-stop-after-a-confirmation-says-that-it-worked.md) | 2 | fixed |
+| [N3327](N3327-late-stop-within-a-long-lag-exits-with-0.md) | 2 | fixed |
 | [N3328](N3328-absent-tag-gave-a-wrong-change.md) | 2 | fixed in part |
 | [N3329](N3329-gateway-motor-starts-after-a-stop.md) | 1 | fixed |
 | [N3330](N3330-move-overwrites-a-turn-while-the-gateway-answers.md) | 1 | fixed |
@@ -655,3 +657,28 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | 2 | open |
 | [N3431](N3431-a-port-stayed-masked.md) | 2 | fixed |
 | [N3432](N3432-a-hung-disk-stopped-a-gateway.md) | 2 | fixed |
+| [N3471](N3471-a-shadow-passes-for-a-drift.md) | 2 | fixed |
+| [N3501](N3501-a-stray-pulse-id-made-values-vanish.md) | 1 | fixed |
+| [N3502](N3502-pulses-without-a-frame-gave-values-to-another-round.md) | 1 | fixed in part |
+| [N3503](N3503-a-stall-erased-the-values-of-earlier-rounds.md) | 1 | fixed |
+| [N3504](N3504-a-drifting-jitter-passed-for-the-whole-delay.md) | 1 | fixed |
+| [N3505](N3505-no-table-once-the-gateway-has-died.md) | 2 | open |
+| [N3506](N3506-a-gap-passed-values-to-the-next-round.md) | 1 | fixed |
+| [N3511](N3511-failed-change-let-near-misses-fill-the-disk.md) | 2 | fixed |
+| [N3512](N3512-long-outage-ended-the-steady-epoch.md) | 3 | fixed |
+| [N3513](N3513-flow-knobs-passed-for-positions.md) | 2 | fixed |
+| [N3514](N3514-new-agent-lengthened-a-transition.md) | 3 | fixed in part |
+| [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | 2 | open |
+| [N3522](N3522-steps-within-waits-were-never-learnt.md) | 2 | fixed |
+| [N3523](N3523-a-second-signal-left-the-knob-away.md) | 3 | fixed |
+| [N3524](N3524-resuming-revoked-a-newer-measurement.md) | 3 | fixed |
+| N3531 | 2 | open |
+| N3532 | 3 | open |
+| N3533 | 3 | open |
+| N3534 | 2 | open |
+| N3535 | 3 | open |
+| [N3541](N3541-cell-255-of-other-detectors-was-dropped.md) | 2 | fixed in part |
+| [N3542](N3542-machines-masked-the-whole-detector.md) | 2 | fixed in part |
+| [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | 3 | open |
+| [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | 3 | open |
+| [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | 2 | open |

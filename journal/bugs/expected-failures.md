@@ -107,3 +107,11 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | `verdicts/changes_behind_dips::most_twofold_changes_behind_a_sharp_upset_are_called` |
 | [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly` |
 | [N1320](N1320-drift-within-a-module.md) | `science/pedestal_tracker::a_drift_in_bursts_hides_no_weak_spots` |
+| [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | `adapters/dectris_without_agents::a_forgotten_series_that_began_above_zero_lacks_no_frame` |
+| [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | `adapters/jungfrau_acquisitions::a_backlog_in_which_a_port_lacks_one_of_two_like_acquisitions_joins_none_unmarked` |
+| [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | `adapters/jungfrau_shared_runs::a_machine_that_gets_no_more_frames_keeps_no_port_masked` |
+| [N3041](N3041-conditions-that-stay.md) | `api/conditions::a_loss_that_has_been_acknowledged_asks_for_no_more_action` |
+| [N3042](N3042-noise-as-hits.md) | `api/conditions::a_threshold_that_makes_hits_of_noise_needs_attention` |
+| [N3505](N3505-no-table-once-the-gateway-has-died.md) | `shots/corrections::the_counted_frames_can_be_read_once_the_counter_has_died` |
+| [N3211](N3211-the-demo-cannot-show-jet-off.md) | `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` |
+| [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | `verdicts/waits_of_earlier_moves::a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset` |
