@@ -14,4 +14,4 @@ It warns every ten minutes while a command runs. Ending the command was rejected
 **Test.** `test_a_new_export_waits_for_the_command_of_one_that_has_ended_and_does_not_repeat_it` in `tests/shots/test_follow_faults.py`. The case
 `ages/follow_runs_two_commands_at_once_after_a_restart` passes.
 
-**Cost.** It needs `/bin/sh`. On a file system without locks, two commands can still overlap.
+**Cost.** The shell was later replaced (N3531, N3532). On a file system without locks, two commands can still overlap.

@@ -1,6 +1,8 @@
 """`export --follow` says what it lacks, goes on after a fault, and runs one command at a time."""
 
 import asyncio
+import os
+import signal
 import subprocess
 import sys
 
@@ -37,6 +39,13 @@ closed_parts.rename_durably, follow.PartExporter.write_once = rename, write_once
 main(sys.argv[2:])
 """
 
+HANDS_ON = """
+import asyncio, pathlib, sys
+from beamloop.adapters.export.part_command import ClosedParts, PartCommand
+
+asyncio.run(PartCommand(ClosedParts(pathlib.Path(sys.argv[1])), sys.argv[2:]).finish())
+"""
+
 
 def rig_in(folder):
     return Rig(folder, Scenario(sample=Sample(hit_prob=0.3)), {"x_um": "float"}, edge=2)
@@ -69,16 +78,34 @@ def test_neither_an_unwritable_hit_nor_a_full_disk_ends_the_later_parts(tmp_path
     assert "Traceback" not in said.read_text()
 
 
-@pytest.mark.system
-def test_it_fails_if_both_copies_of_some_hits_are_damaged(tmp_path):
-    with rig_in(tmp_path) as rig:
-        hits = send(rig, 0, 400)
-        rig.settled()
+def damage_both_copies(folder):
     for name in "edge0", "edge1":
-        path = max(tmp_path.glob(f"**/{name}/**/*.segment"), key=lambda it: it.stat().st_size)
+        path = max(folder.glob(f"**/{name}/**/*.segment"), key=lambda it: it.stat().st_size)
         with path.open("r+b") as file:
             file.seek(path.stat().st_size // 3)
             file.write(bytes(path.stat().st_size // 4))
+
+
+@pytest.mark.system
+@pytest.mark.parametrize("ledger_knows", [False, True])
+def test_it_fails_if_both_copies_of_some_hits_are_damaged(tmp_path, ledger_knows):
+    with rig_in(tmp_path) as rig:
+        hits = send(rig, 0, 400)
+        rig.settled()
+        if ledger_knows:
+            for name in "edge0", "edge1":
+                rig.kill(name)
+            damage_both_copies(tmp_path)
+            for name in "edge0", "edge1":
+                rig.start(name)
+
+            def is_known():
+                subprocess.run(rig.command("export", "--out", "plain"), cwd=tmp_path, capture_output=True)
+                return rig.client.epoch(0).edge.pixels.lost
+
+            wait_until(is_known, 120)
+    if not ledger_knows:
+        damage_both_copies(tmp_path)
     for _ in range(2):  # The second time, the nodes may no longer list those batches.
         done = subprocess.run(rig.command("export", "--follow"), cwd=tmp_path, capture_output=True, text=True)
         assert 0 < len(frames_in(tmp_path / "export/parts")) < len(hits)
@@ -104,3 +131,32 @@ def test_a_new_export_waits_for_the_command_of_one_that_has_ended_and_does_not_r
     asyncio.run(begin_and_end())
     asyncio.run(start_again())
     assert jobs.read_text().split() == ["begin", "end"] * 2
+
+
+def one_part_in(folder):
+    (parts := ClosedParts(folder)).new_draft()
+    parts.close(np.zeros(1, WRITTEN), BatchSet())
+    return parts
+
+
+def test_the_command_gets_the_functions_that_the_users_shell_exports(tmp_path, monkeypatch):
+    monkeypatch.setenv("BASH_FUNC_module%%", "() { true; }")
+    parts = one_part_in(tmp_path)
+    asyncio.run(PartCommand(parts, ["bash", "-c", "module load crystfel"]).finish())
+    assert parts.handed_on_mark(1).exists()
+
+
+def test_a_command_that_outlasts_a_signal_to_the_whole_group_keeps_the_next_one_waiting(tmp_path):
+    parts, jobs, go_on = one_part_in(tmp_path), tmp_path / "jobs", tmp_path / "go on"
+    script = f'trap "" TERM; echo begin >> "{jobs}"; until [ -e "{go_on}" ]; do sleep 0.05; done; echo end >> "{jobs}"'
+
+    async def start_again():
+        asyncio.get_running_loop().call_later(1.0, go_on.touch)
+        await PartCommand(parts, ["sh", "-c", script]).finish()
+
+    first = [sys.executable, "-c", HANDS_ON, tmp_path, "sh", "-c", script]
+    with subprocess.Popen(first, start_new_session=True) as export:
+        wait_until(jobs.exists, 120)
+        os.killpg(export.pid, signal.SIGTERM)
+    asyncio.run(start_again())
+    assert jobs.read_text().split() == ["begin", "end"]

@@ -151,7 +151,9 @@ class _Follower:
             for result in results:
                 edge, first = result.edge, result.first_frame
                 written = int(np.diff(frames.searchsorted([first, first + edge.coverage.captured]))[0])
-                if written < (saved := edge.pixels.two + edge.pixels.one):
+                # Once the ledger knows of lost records, it counts their hits with those whose pixels were never saved.
+                has_lost = any(it.startswith("lost:") for it in result.warnings)
+                if written < (saved := edge.hits if has_lost else edge.pixels.two + edge.pixels.one):
                     yield f"epoch {result.epoch} has {written:,} of {saved:,}"
 
     async def _turn(self, settle_s: float) -> str:

@@ -1,6 +1,6 @@
 """Starts the user's command for each part that `export --follow` has closed.
 
-A command outlives an export that is ended. So it runs under a small shell, which holds a lock while the command runs
+A command outlives an export that is ended. So it runs under `command_keeper`, which holds a lock while the command runs
 and marks its success. The next export waits for that lock, and does not repeat what has succeeded meanwhile.
 """
 
@@ -9,11 +9,13 @@ import fcntl
 import logging
 import math
 import subprocess
+import sys
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import IO
 
+from beamloop.adapters.export import command_keeper
 from beamloop.adapters.export.closed_parts import ClosedParts
 from beamloop.errors import BeamloopError
 
@@ -21,8 +23,7 @@ log = logging.getLogger(__name__)
 
 COMMAND_AGAIN_AFTER_S = 60.0
 LOOK_EVERY_S, WARN_EVERY_S = 0.05, 600.0
-# The lock is the shell's standard input. The command must not have it, or what that leaves running would hold it.
-_SHELL = "/bin/sh", "-c", 'mark=$1; shift; "$@" </dev/null && : >"$mark"', "beamloop"
+_KEEPER = sys.executable, "-I", "-S", command_keeper.__file__
 
 
 class PartCommand:
@@ -71,7 +72,7 @@ class PartCommand:
                 return 0
             words = [it.replace("{}", str(folder)) for it in self._command]
             # asyncio may kill a child when its loop ends, which would free the lock.
-            process = subprocess.Popen([*_SHELL, mark, *words], stdin=lock)
+            process = subprocess.Popen([*_KEEPER, mark, *words], stdin=lock)
         threading.Thread(target=process.wait, daemon=True).start()  # It goes on if this task is cancelled.
         await _until(
             lambda: process.returncode is not None, f"The command for {folder}", warn_after_s=WARN_EVERY_S
