@@ -2,15 +2,17 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import PREFIX, EpochMap, epoch_key, revision_writes
 from beamloop.ledger.counting.epoch_join import EpochJoin
-from beamloop.ledger.counting.expiry_record import read_own
+from beamloop.ledger.counting.expiry_record import own_records, read_own
 from beamloop.ledger.leading.result_saver import ResultSaver
-from beamloop.ledger.publishing.result_log import ResultLog
+from beamloop.ledger.publishing.published import result_key, windows_key
+from beamloop.ledger.publishing.result_log import ResultLog, ResultRecord
 from beamloop.ledger.recovery.catch_up import CatchUp, last_saved_commit
 from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.entries import Grid
@@ -378,5 +380,30 @@ def test_a_superseded_version_is_counted_again_with_its_windows_tags_and_yield(m
         hutch.indexing = True
         await hutch.finish()
         assert hutch.seen.results[0].indexing.version == 1
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("order", [list, reversed])
+def test_a_result_that_an_earlier_release_saved_keeps_the_windows_that_it_found_in_the_log(order):
+    """Release 0.7.0 does not know that they were saved before their commit, and so does not save them again."""
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2, 3)
+        (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
+        stored = await hutch.store.scan(result_key(1), key := windows_key(1, 0))
+        results = [msgspec.Raw(stored[result_key(1)])]
+        early = ResultRecord(results, BatchSet(), {key: stored[key]}, uncommitted=[1])
+
+        def entries(*records):
+            log = ResultLog(EpochJoin(Grid.at(RATE_HZ), READER), known, BatchSet)
+            for record in order(records):
+                log.take(own_records(record))
+            return log.entries(1)
+
+        assert not entries(early)
+        assert key not in entries(early, ResultRecord(results, BatchSet(), uncommitted=[]))
+        assert entries(early, ResultRecord(results, BatchSet())) == stored
 
     hutch.run(story)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.errors import Refused, Unreachable
+from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery
 from beamloop.ledger.recovery import catch_up
 from beamloop.ledger.upkeep.loss_rescan import of_kind
@@ -131,5 +132,23 @@ def test_nothing_is_published_of_old_epochs_whose_saved_results_are_out_of_reach
         await until_put_away(hutch)
         await check_viewers(hutch, feed)
         await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_final_epoch_stays_final_when_only_the_centres_coverage_rises(monkeypatch):
+    """Without a cell, it does while the rows that have come back are counted."""
+    hutch, savers, may_show = Hutch(ledgers=1), [], ResultSaver.may_show
+    monkeypatch.setattr(ResultSaver, "may_show", lambda it, *both: savers.append(it) or may_show(it, *both))
+
+    def with_one_more(tier):
+        return replace(tier, coverage=replace(tier.coverage, included=tier.coverage.included + 1))
+
+    async def story():
+        hutch.change()
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        old = hutch.seen.results[0]
+        assert may_show(savers[-1], replace(old, remote=with_one_more(old.remote)), old)
+        assert not may_show(savers[-1], replace(old, edge=with_one_more(old.edge)), old)
 
     hutch.run(story)

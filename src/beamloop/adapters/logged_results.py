@@ -33,7 +33,7 @@ class LoggedResults:
             async for records in read_own(host, edges, self._read):
                 if record := ResultRecord.read(records):
                     for value in map(bytes, record.results):
-                        if (number := decode_result(value).epoch) not in record.uncommitted:
+                        if (number := decode_result(value).epoch) not in (record.uncommitted or ()):
                             self._by_epoch[number].append(value)
         except Incomplete as error:
             self.silent = error.silent

@@ -86,7 +86,10 @@ class ResultSaver:
         if new.state == "final":
             known = self._log.result(new.epoch, uncommitted=True), old
             same = [each for each in known if each and Standing.of(each) == Standing.of(new)]
-            may, is_due = bool(same), not same or _calls(same[0]) != _calls(new)
+            is_due = not same or _calls(same[0]) != _calls(new)
+            # Without a cell, the centre's coverage of a final epoch can rise. That does not reopen it.
+            standings = {Standing.of(each)._replace(covered=0) for each in known if each}
+            may = Standing.of(new)._replace(covered=0) in standings
         else:
             may = new.indexing.version <= (old.indexing.version if old else 0)
             if not may and (saved := self._log.result(new.epoch, uncommitted=True)):

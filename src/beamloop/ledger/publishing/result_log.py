@@ -21,7 +21,7 @@ from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.publishing.published import decode_result, epoch_of, result_key
-from beamloop.ledger.publishing.published_high_water import Progress, merged
+from beamloop.ledger.publishing.published_high_water import Progress, furthest, merged
 from beamloop.ledger.publishing.reindexing import is_left_behind
 from beamloop.model.records import Author, Kind, Records, Table
 from beamloop.model.results import Result
@@ -50,7 +50,8 @@ class ResultRecord(msgspec.Struct, frozen=True, tag="final-1"):
     windows: Entries = {}  # Pages of those results' epochs.
     old_before: int = 0  # The epochs before this one may leave the control store.
     covers: Commit | None = None  # With this record, the log has all that the store had after that commit.
-    uncommitted: list[int] = []  # The epochs of which it holds what the store had not confirmed.
+    # The epochs of which it holds what the store had not confirmed. Releases up to 0.7.0 do not say.
+    uncommitted: list[int] | None = None
 
     @classmethod
     def read(cls, records: Records) -> "ResultRecord | None":
@@ -67,6 +68,8 @@ class _Past(msgspec.Struct, frozen=True, array_like=True):
     windows: Entries
     lacking: BatchSet  # They rest on these batches, which this ledger did not have when it last looked.
     is_committed: bool = True
+    # A release up to 0.7.0 saved it, and left out the pages that the log had already, committed or not.
+    omits_pages: bool = False
 
 
 def fits(result: Result, known: EpochMap) -> bool:
@@ -110,13 +113,14 @@ class ResultLog:
         held, pages = self._held(), defaultdict[int, Entries](dict)
         for key, page in record.windows.items():
             pages[epoch_of(key)][key] = page
-        lacking = record.counted - held
+        lacking, unconfirmed = record.counted - held, record.uncommitted or ()
         for value in map(bytes, record.results):
             with suppress(msgspec.DecodeError):
                 number = decode_result(value).epoch
-                self._take(
-                    number, _Past(value, pages[number], lacking, number not in record.uncommitted), held
+                past = _Past(
+                    value, pages[number], lacking, number not in unconfirmed, record.uncommitted is None
                 )
+                self._take(number, past, held)
         self._old_before.rows(1)[0] = max(self._old_before.rows(1)[0], record.old_before)
         self._old_version = None
 
@@ -125,8 +129,8 @@ class ResultLog:
 
         With `uncommitted`, those count too that may never have been shown.
         """
-        pasts = self._pasts.get(number, ())
-        ours = [past for past in pasts if (uncommitted or past.is_committed) and self._is_ours(past)]
+        pasts = [past for past in self._pasts.get(number, ()) if self._is_ours(past)]
+        ours = [past for past in pasts if uncommitted or past.is_committed or _is_borne_out(past, pasts)]
         if ours != self._last_read[0]:
             entries = Entries()
             for past in ours:
@@ -231,6 +235,12 @@ def _begins_alike(result: Result, known: EpochMap) -> bool:
     return (result.run, result.first_frame, result.kind) == (epoch.run, epoch.first_frame, epoch.kind)
 
 
+def _is_borne_out(past: _Past, pasts: Iterable[_Past]) -> bool:
+    """Whether an earlier release has published as much as this uncommitted result, and so relied on its pages."""
+    results = (it.result for it in pasts if it.omits_pages)
+    return any(furthest((result, past.result)) == result for result in results)
+
+
 def _kind_of(result: Result, lacking: BatchSet) -> bytes:
     """All that two results must share to be of the same past for certain."""
     frames = result.run, result.first_frame, result.end_frame, result.kind
@@ -240,7 +250,8 @@ def _kind_of(result: Result, lacking: BatchSet) -> bytes:
 
 def _joined(number: int, known: _Past, heard: _Past) -> _Past:
     result = merged(result_key(number), known.result, heard.result)
-    return replace(known, result=result, windows=_merged(known.windows, heard.windows))
+    windows = _merged(known.windows, heard.windows)
+    return replace(known, result=result, windows=windows, omits_pages=known.omits_pages or heard.omits_pages)
 
 
 def _merged(known: Entries, heard: Entries) -> Entries:
