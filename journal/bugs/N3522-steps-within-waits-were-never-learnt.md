@@ -22,3 +22,4 @@ These are false verdicts among 600 idle moves in virtual time: 40 shifts at 1 kH
 **Test.** `tests/verdicts/test_changes_behind_dips.py::test_a_jet_whose_own_steps_fall_within_the_waits_is_learnt_to_step`. On real processes, 1 of the 6 moves is called.
 
 **Cost.** A dip that is too weak to show as a jump, or a late one of which only one edge is found, can be learnt as a step of the jet. The benchmark of changes behind dips was not run again.
+The cases of N3130, N3137 and N3138 still pass. But in one run of `commission_stops_all_verdicts` on crowded cores, only 1 of its 2 changes was called within 8 s, against both before. Whether this fix is the cause is not known.
