@@ -12,6 +12,9 @@ Three testers attacked 0.7.0 for about 45 minutes each, on real processes with f
 | Clients and connectors | N3321 to N3330 | 232 commands and 50 stops under faults moved nothing twice. 19 trials and holds, 8 tunes and 34 DECTRIS series were right. Ice, near misses and thresholds gave no false verdict |
 | The operator's tools | N3341 to N3347 | Restores, the replacement of every disk, the retirement of every node and a lack of inodes lost no hit |
 
+Each group of fixes then had a new tester for about half an hour. They found N3501 and the later ones, most of which the fixes had caused, and mended what was small and sure.
+Those mends had no tester of their own. They also read every changed test. Only `jungfrau_ports` is looser than before: it allows a queue of 0.6 s where it asked for 0.3 s (N3150).
+
 ### Speed
 
 Three runs each, in turn, on a quiet machine of 32 cores. The code was 143876eb, which has the fixes of the saving path and of the reducer.
@@ -33,6 +36,8 @@ On one core, N3112's fix made a blank 7 to 10% dearer, which these runs do not s
 - A stop that was retried on a paused IOC once halted a later turn by hand. One stale moment at a Bluesky trigger's deadline fails the scan. Manual knobs may revert to `start` in a new experiment.
 - Under a limit on its address space, an edge node once hung without ending. A node's `MemoryError` rejects a block, which the lane then gives up without trying another node.
 - One pulse id that is out of order makes every `add_values` sort the whole run again. A value that is named like a knob takes that knob's tolerance.
+- A coarse counter that jumps, followed by a pause, confirmed up to 21 frames too many in a probe. With N3106, trickling calls may keep a paused peer from timing out.
+- `so_far` ignores that a pair is in doubt. Glimpses may be too young after a gateway's pause. A burst frame with the cells 255 and 0 may get cell 0.
 - Not tried: tokens and HTTPS, NFS, limits of a cgroup, and racks in an overload of the processors.
 
 ### Not done

@@ -672,13 +672,15 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3522](N3522-steps-within-waits-were-never-learnt.md) | 2 | fixed |
 | [N3523](N3523-a-second-signal-left-the-knob-away.md) | 3 | fixed |
 | [N3524](N3524-resuming-revoked-a-newer-measurement.md) | 3 | fixed |
-| N3531 | 2 | open |
-| N3532 | 3 | open |
-| N3533 | 3 | open |
-| N3534 | 2 | open |
-| N3535 | 3 | open |
+| [N3531](N3531-on-part-loses-exported-shell-functions.md) | 2 | fixed |
+| [N3532](N3532-a-signal-to-the-group-frees-the-lock-of-a-running-command.md) | 3 | fixed |
+| [N3533](N3533-old-epochs-lose-their-windows-after-a-ledger-of-0.7.0-has-led.md) | 3 | fixed |
+| [N3534](N3534-follow-calls-all-hits-exported-once-the-ledger-knows-of-the-loss.md) | 2 | fixed |
+| [N3535](N3535-final-epochs-reopen-when-silent-nodes-return.md) | 3 | fixed |
 | [N3541](N3541-cell-255-of-other-detectors-was-dropped.md) | 2 | fixed in part |
 | [N3542](N3542-machines-masked-the-whole-detector.md) | 2 | fixed in part |
 | [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | 3 | open |
 | [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | 3 | open |
 | [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | 2 | open |
+| N3571 | 2 | open |
+| N3572 | 2 | open |
