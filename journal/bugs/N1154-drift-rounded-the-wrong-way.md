@@ -1,6 +1,7 @@
 # N1154: a drift is rounded the wrong way on a bright background
 
 **State.** Fixed for a module up to about 14 photons a pixel. Open beyond that, and for a whole detector that has fallen in bright light.
+The table's column for -1 holds only up to 4 since [N3554](N3554-a-shadow-passed-for-a-fall.md).
 
 **Rank.** 3
 

@@ -129,11 +129,18 @@ def _photons_by_noise(
         return 0.0
     if whole > 0:
         return whole if _count_below(photons, drift + whole - 0.5) < _STRAYS * count else 0.0
-    # Many faint spots add to the variance too, but they make no counts below zero, and darken no module.
-    is_darker = (
-        len(modules.slots) > 1 and _above_its_rings(background, modules, module) < (drift + whole) / 4 < 0
+    # Faint spots and powder rings add to the variance too, but they make no counts below zero.
+    # Faulty pixels do, but unlike light they do not grow commoner from the lowest count to the next.
+    lowest, two_lowest = (
+        _count_below(photons, drift + whole + 0.5),
+        _count_below(photons, drift + whole + 1.5),
     )
-    return whole if is_darker or _goes_below(photons, drift + whole + 1) else 0.0
+    if _goes_below(photons, drift + whole + 1) and two_lowest > 2 * lowest:
+        return whole
+    # A shadow darkens a module too. So darkness only tells which way a drift went that the phase has shown.
+    may_round_down = len(modules.slots) > 1 and whole == -1 and abs(offset + drift) > DRIFT_PHOTONS
+    is_darker = may_round_down and _above_its_rings(background, modules, module) < (drift + whole) / 4 < 0
+    return whole if is_darker else 0.0
 
 
 @step()

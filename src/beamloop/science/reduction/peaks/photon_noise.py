@@ -20,6 +20,8 @@ _LEAST_COLUMNS, _MOST_BLOCKS = 128, 1024
 # The mean distance of the values from whole photons. Shared charge and a wrong gain lower the variance, as a drift
 # seems to, but they also spread the values further than this.
 _SHARP = 0.15
+# A real detector's variance is a few percent below its mean. So this share of the mean counts as error too.
+_NOT_POISSON = 0.01
 
 
 def module_blocks(plan: Plan, n_modules: int) -> Array:
@@ -43,7 +45,7 @@ def mean_less_variance(
     frame: Raw, conversion: Conversion, blocks: Array, drift: float
 ) -> tuple[float, float]:
     """Of one module's counts once `drift` is off, with its standard error. Spots and uneven light can only lower it."""
-    n_columns = excess = squared_error = blur = 0.0
+    n_columns = excess = squared_error = blur = light = 0.0
     for block in range(len(blocks)):
         if blocks[block, 0] < 0:
             break
@@ -62,13 +64,14 @@ def mean_less_variance(
         if bits(known & (highest > np.float32(level + 4 * math.sqrt(level) + 2))):
             continue  # It has a spot.
         n_columns += n_known
+        light += level * n_known
         excess += total(mean - variance)
         squared_error += total(variance * variance) * 2 / (_ROWS + 1)
         blur += total(where(known, distances, 0))
-        if n_columns >= _LEAST_COLUMNS:
-            to_next_best = 1 - abs(excess / n_columns - np.rint(excess / n_columns))
-            if to_next_best * n_columns > SURE_ERRORS * math.sqrt(squared_error):
-                break
+        # Only "no drift" may be concluded early. A chance excess in the first blocks must not move a module.
+        is_level = n_columns - abs(excess) > max(SURE_ERRORS * math.sqrt(squared_error), n_columns / 2)
+        if n_columns >= _LEAST_COLUMNS and is_level:
+            break
     if n_columns < _LEAST_COLUMNS or blur > _SHARP * _ROWS * n_columns:
         return 0.0, math.inf
-    return excess / n_columns, math.sqrt(squared_error) / n_columns
+    return excess / n_columns, math.hypot(math.sqrt(squared_error), _NOT_POISSON * light) / n_columns
