@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster, write_cluster
-from beamloop.deploy.kept_settings import KEPT_FILE
+from beamloop.control.kept_settings import KEPT_FILE
 from tests.adapters.test_export_whole import served
 from tests.releases.test_opening import RELEASES, expected, exported_hits, folder, run  # noqa: F401
 

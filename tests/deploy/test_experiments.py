@@ -9,6 +9,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
@@ -29,7 +30,7 @@ from beamloop.deploy.joining import found_if_alone
 from beamloop.deploy.waking import lies_here
 from beamloop.errors import InputError
 from beamloop.net.access import membership_of
-from beamloop.net.members_file import FILE, encode_members
+from beamloop.net.members_file import FILE, encode_members, members_in
 
 
 @pytest.fixture
@@ -354,3 +355,35 @@ def test_a_resumed_experiment_keeps_its_own_metadata_and_polarisation(run, tmp_p
     edit("b", 0.0, experiment="b")
     for cluster in resumed, chosen_cluster(file, "default"):
         assert (cluster.metadata, cluster.detector.polarisation) == ({"team": "a"}, 1.0)
+
+
+def test_an_experiment_that_was_left_to_resume_another_keeps_its_metadata_too(run, tmp_path):
+    def start(name, team):
+        write_cluster(replace(read_cluster(file), experiment=name, metadata={"team": team}), file)
+        read_cluster(file).experiment_folder.mkdir(parents=True, exist_ok=True)
+        keep_cluster_file(read_cluster(file))
+
+    file = tmp_path / "cluster.toml"
+    start("default", "a")
+    run("experiment", "new", "b")
+    start("b", "b")
+    start("default", "b")
+    run("experiment", "new", "c")
+    start("c", "c")
+    start("b", "c")
+    assert chosen_cluster(file, None).metadata == {"team": "b"}
+
+
+def test_a_slow_disk_does_not_make_the_next_experiment_forget_an_added_node(run, tmp_path, monkeypatch):
+    def slowly(folders):
+        time.sleep(0.3)
+        return members_in(folders)
+
+    cluster = read_cluster(tmp_path / "cluster.toml")
+    added = Member(Node("added", "edge", "127.0.0.1:7300"), Stage.ACTIVE, 1)
+    (folder := cluster.experiment_folder / "edge0").mkdir(parents=True, exist_ok=True)
+    (folder / "members").write_bytes(encode_members(MemberList().merged([added])))
+    monkeypatch.setattr("beamloop.net.hanging_disks.PATIENCE_S", 0.01)
+    monkeypatch.setattr("beamloop.net.access.members_in", slowly)
+    run("experiment", "new", "b")
+    assert added.node in read_cluster(tmp_path / "cluster.toml").node

@@ -10,10 +10,12 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from beamloop.adapters.snapshot import open_cluster
 from beamloop.config.file import read_cluster, write_cluster
+from beamloop.control.kept_settings import KEPT_FILE
 from beamloop.control.store import Store
 from beamloop.control.store.etcd.stored import serve_stored
-from beamloop.deploy.kept_settings import KEPT_FILE
+from beamloop.deploy.experiments import keep_cluster_file
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.deploy.waking import keepers_of, moved
@@ -28,10 +30,10 @@ before_identities = pytest.mark.parametrize(
 )
 
 
-def while_the_next_runs(cluster_file, check):
+def while_the_next_runs(cluster_file, check, also=()):
     async def serve():
         async with Supervisor(cluster_file) as supervisor:
-            supervisor.start_all(keepers_of(supervisor.cluster))
+            supervisor.start_all([*keepers_of(supervisor.cluster), *also])
             await supervisor.wait_ready()
             await asyncio.to_thread(check)
             assert not supervisor.crashes
@@ -133,3 +135,24 @@ def test_a_stopped_cluster_is_exported_without_a_node_whose_folder_is_gone(folde
         run(folder, "export")
     run(folder, "export", "--without", "edge1")
     assert exported_hits(folder / "export") == expected["hits"]
+
+
+@pytest.mark.parametrize("folder", RELEASES[-1:], ids=lambda path: path.name, indirect=True)
+def test_a_resumed_experiment_is_exported_on_another_machine_with_its_own_metadata(folder):  # noqa: F811
+    async def metadata_seen():
+        async with open_cluster(laptop / "cluster.toml", "export") as snapshot:
+            return snapshot.is_running, snapshot.cluster.metadata
+
+    def name_proposal(proposal):
+        cluster = replace(read_cluster(file), experiment="default", metadata={"proposal": proposal})
+        write_cluster(replace(cluster, folder="."), file)
+
+    file, seen = folder / "cluster.toml", []
+    name_proposal("first team")
+    keep_cluster_file(read_cluster(file))
+    run(folder, "experiment", "new", "next")
+    name_proposal("next team")
+    laptop = shutil.copytree(folder, folder / "laptop", ignore=shutil.ignore_patterns("data", "laptop"))
+    agents = read_cluster(file).nodes("agent")
+    while_the_next_runs(file, lambda: seen.append(asyncio.run(metadata_seen())), agents)
+    assert seen == [(True, {"proposal": "first team"})]

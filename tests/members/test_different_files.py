@@ -12,8 +12,8 @@ from beamloop.archive import node as archive
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control import agent_node
 from beamloop.control.earlier.folders import RealEarlierFolders
+from beamloop.control.kept_settings import KEPT_FILE
 from beamloop.deploy.experiments import delete
-from beamloop.deploy.kept_settings import KEPT_FILE
 from beamloop.edge import node as edge
 from beamloop.net.disk import FolderDisk
 from beamloop.net.members import EarlierList

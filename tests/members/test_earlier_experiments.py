@@ -11,11 +11,11 @@ from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.earlier.folders import RealEarlierFolders
 from beamloop.control.earlier.links import note_data
+from beamloop.control.kept_settings import KEPT_FILE
 from beamloop.control.log import watermarks
 from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import AddNode, RetireNode
 from beamloop.deploy.experiments import chosen_cluster
-from beamloop.deploy.kept_settings import KEPT_FILE
 from beamloop.deploy.members import earlier_experiments
 from beamloop.errors import InputError
 from beamloop.net.disk import FolderDisk

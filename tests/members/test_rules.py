@@ -2,6 +2,7 @@ import asyncio
 import itertools
 import sys
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -135,3 +136,20 @@ def test_a_node_added_at_a_port_in_use_does_not_stop_up_from_starting(tmp_path):
     assert asyncio.run(start()) == NEW.name
     known = NONE.merged([Member(NEW, Stage.RETIRED, 1)])
     assert NEW not in to_run(read_cluster(path), known).node
+
+
+@pytest.mark.parametrize("changed", [0, 1, -1])
+@pytest.mark.parametrize("stays", [True, False])
+def test_an_edit_keeps_the_comments_between_nodes_and_needs_no_last_newline(tmp_path, changed, stays):
+    path = tmp_path / "cluster.toml"
+    spare = (replace(NEW, name=f"spare{it}", address=f"127.0.0.1:{7300 + 2 * it}") for it in range(3))
+    first, second, last = spare
+    listed = [first, second, *local_nodes({}, free_addresses()), last]
+    tables = [f"# No. {n}.\n[[node]]\n{msgspec.toml.encode(it).decode()}" for n, it in enumerate(listed)]
+    head = starter_file(Machines([], [], [], []), "a.geom", "a.cell", 10, 4, 7400).split("\n[[node]]")[0]
+    path.write_text("\n".join([head, *tables]).rstrip())
+    old = listed.pop(changed)
+    nodes = [*listed, *[replace(old, rack="r")] * stays, replace(NEW, name="new")]
+    write_nodes(nodes, path)
+    assert set(read_cluster(path).node) == set(nodes)
+    assert all(f"# No. {n}.\n" in path.read_text() for n in range(len(tables)))

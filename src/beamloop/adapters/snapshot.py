@@ -14,13 +14,13 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.file import read_cluster
 from beamloop.config.members import MemberList
 from beamloop.control import epoch_map
+from beamloop.control.kept_settings import with_kept_settings
 from beamloop.control.log.contents import COMPARED_KEY, HIGHEST_USED_RUN_KEY, OPENED_KEY, SEQUENCE_KEY
 from beamloop.control.log.control_log import ControlLog
 from beamloop.control.members.client import ANSWER_WITHIN_S
 from beamloop.control.members.protocol import AskMembers, MembersTold
 from beamloop.control.store import Store, open_store
-from beamloop.deploy.experiments import check_one_experiment, chosen_cluster, has_kept_file
-from beamloop.deploy.kept_settings import with_kept_settings
+from beamloop.deploy.experiments import check_one_experiment, chosen_cluster, has_kept_file, with_facts_of
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
 from beamloop.deploy.waking import (
@@ -79,26 +79,26 @@ async def open_cluster(
     cluster_file: Path, name: str, experiment: str | None = None
 ) -> AsyncIterator[Snapshot]:
     """A snapshot of the experiment that the file names, or of an earlier one. Nodes of any other are never read."""
-    cluster = chosen_cluster(cluster_file, experiment)
+    cluster, today = chosen_cluster(cluster_file, experiment), read_cluster(cluster_file)
     check_one_experiment(cluster)
     cluster = (await present_members(cluster)).applied_to(cluster)
     running, refusals = await survey(cluster, keepers_of(cluster))
     if any(node.role != "archive" for node in running):
-        yield (await _snapshot(host_in(cluster, name), cluster))._replace(is_running=True)
+        host = host_in(cluster, name)
+        yield (await _snapshot(host, await _with_own_settings(host, cluster, today)))._replace(
+            is_running=True
+        )
         return
     stopped = [node for node in keepers_of(cluster) if node not in running]
     as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
     while (changed := (await present_members(as_served)).applied_to(cluster)) != cluster:
         cluster, stopped = changed, [node for node in keepers_of(changed) if node not in running]
         as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
-    today = read_cluster(cluster_file)
     gone = stores_gone(cluster, today)
 
     async def stored(reached: Cluster) -> Snapshot:
         host = host_in(reached, name)
-        if reached.experiment != today.experiment and not has_kept_file(reached):
-            reached = await with_kept_settings(host, reached)
-        return await _stored_snapshot(host, reached)
+        return await _stored_snapshot(host, await _with_own_settings(host, reached, today))
 
     stores = [node for node in as_served.nodes("store") if node.name not in gone]
     served, _ = await survey(as_served, stores or as_served.nodes("edge"))
@@ -117,6 +117,15 @@ async def open_cluster(
             f"`beamloop experiment serve {cluster.experiment}` on each machine that has some, and try again."
         )
     yield await stored(as_served)
+
+
+async def _with_own_settings(host: Host, cluster: Cluster, today: Cluster) -> Cluster:
+    """Where this machine has not kept those of an earlier or a resumed experiment, the nodes are asked."""
+    is_earlier = cluster.experiment != today.experiment
+    if has_kept_file(cluster) or not (is_earlier or cluster.experiment in today.earlier_experiments):
+        return cluster
+    then = await with_kept_settings(host, cluster)
+    return then if is_earlier else with_facts_of(then, cluster)
 
 
 async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snapshot:

@@ -40,10 +40,10 @@ def node(
     from beamloop.config.members import Stage
     from beamloop.control.earlier.folders import RealEarlierFolders
     from beamloop.control.earlier.links import note_data
+    from beamloop.control.kept_settings import KEPT_FILE
     from beamloop.deploy.allocation import with_brokers
     from beamloop.deploy.experiments import chosen_cluster, with_own_facts
     from beamloop.deploy.joining import as_member, found_if_alone
-    from beamloop.deploy.kept_settings import KEPT_FILE
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.members import earlier_experiments, present_members
     from beamloop.deploy.process import run_process, tune_for

@@ -5,6 +5,7 @@ import shutil
 import tomllib
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -102,14 +103,12 @@ def write_nodes(nodes: Sequence[Node], path: Path, **keys: Any) -> None:
     if listed == wanted and not keys:
         return
     try:
-        document: Any = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+        document: Any = tomlkit.parse(path.read_text(encoding="utf-8-sig").removesuffix("\n") + "\n")
         document.update(keys)
         tables = document["node"]
         for place, old in reversed(list(enumerate(before.node))):
-            if old.name not in wanted:
-                del tables[place]
-            elif wanted[old.name] != old:
-                tables[place] = msgspec.to_builtins(wanted[old.name])
+            if wanted.get(old.name) != old:
+                _change_table(tables, place, wanted.get(old.name))
         for node in nodes:
             if node.name not in listed:
                 tables.append(msgspec.to_builtins(node))
@@ -123,3 +122,20 @@ def write_nodes(nodes: Sequence[Node], path: Path, **keys: Any) -> None:
         replace_file(path, text.encode())
     except OSError as error:
         raise InputError(f"Cannot write {path}: {error.strerror}.") from None
+
+
+def _change_table(tables: Any, place: int, node: Node | None) -> None:
+    """Replace or remove it. tomlkit counts the comments after its last key to it, but they are about what follows."""
+    comments = [it for _, it in takewhile(lambda it: it[0] is None, reversed(tables[place].value.body))][::-1]
+    if node:
+        tables[place] = msgspec.to_builtins(node)
+    else:
+        del tables[place]
+        place -= 1
+    if not any(it.as_string().lstrip().startswith("#") for it in comments):
+        return
+    if place < 0:
+        tables[0].trivia.indent = "".join(it.as_string() for it in comments) + tables[0].trivia.indent
+    else:
+        for comment in comments:
+            tables[place].add(comment)

@@ -18,8 +18,8 @@ from msgspec.structs import replace
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
 from beamloop.config.file import read_cluster, write_cluster, write_nodes
 from beamloop.config.members import MemberList
+from beamloop.control.kept_settings import KEPT_FILE
 from beamloop.control.site_knobs import keep_for_site, of_site
-from beamloop.deploy.kept_settings import KEPT_FILE
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
 from beamloop.net.access import experiments_here, members_here
@@ -54,7 +54,10 @@ def with_own_facts(cluster: Cluster) -> Cluster:
     """A resumed experiment keeps its metadata and polarisation, since the file's are a later team's by then."""
     if cluster.experiment not in cluster.earlier_experiments:
         return cluster
-    then = _as_it_ran(cluster, cluster.experiment)
+    return with_facts_of(_as_it_ran(cluster, cluster.experiment), cluster)
+
+
+def with_facts_of(then: Cluster, cluster: Cluster) -> Cluster:
     detector = replace(cluster.detector, polarisation=then.detector.polarisation)
     return replace(cluster, metadata=then.metadata, detector=detector)
 
@@ -110,12 +113,22 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
             )
         if not (current.experiment_folder / KEPT_FILE).exists():
             keep_cluster_file(current)
-        earlier = [
-            it for it in dict.fromkeys([*current.earlier_experiments, current.experiment]) if it != name
-        ]
-        nodes = nodes_in_service(current, members_here(current))
+        # The file does not list an experiment that was left to resume another.
+        left = [it for it in _with_kept_files(current) if it not in current.earlier_experiments]
+        left = [it for it in left if it != current.experiment]
+        names = dict.fromkeys([*current.earlier_experiments, *left, current.experiment])
+        earlier = [it for it in names if it != name]
+        nodes = nodes_in_service(current, members_here(current, patient=True))
         write_nodes(nodes, cluster_file, experiment=name, earlier_experiments=earlier)
     return read_cluster(cluster_file)
+
+
+def _with_kept_files(current: Cluster) -> list[str]:
+    found = []
+    for name in DEFAULT_EXPERIMENT, *sorted(files_in(current.path(current.data) / EXPERIMENTS_FOLDER)):
+        with suppress(InputError):  # Not a name that an experiment can have.
+            found += [name] * has_kept_file(replace(current, experiment=name))
+    return found
 
 
 def list_experiments(current: Cluster) -> list[Experiment]:
@@ -157,7 +170,7 @@ def delete(current: Cluster, name: str) -> list[Path]:
     with ExitStack() as locks:
         if not _lock_folders(cluster, locks):
             raise InputError(f"The experiment {name} is running here, or is being read. Stop that first.")
-        identities, members = {*experiments_here(cluster).values()}, members_here(cluster)
+        identities, members = {*experiments_here(cluster).values()}, members_here(cluster, patient=True)
         knobs = of_site(current)
         with suppress(OSError):  # A full disk has room for that afterwards.
             keep_for_site(current, knobs)
@@ -212,7 +225,8 @@ def _with_archive_of(current: Cluster, cluster: Cluster) -> Cluster:
 
 def _parts(cluster: Cluster) -> list[Path]:
     """What its nodes wrote. Its folder may also hold exports and backups, which bear its stamp too."""
-    nodes = {node.name for node in members_here(cluster).with_all(cluster).node} - {EXPERIMENTS_FOLDER}
+    ever = members_here(cluster, patient=True).with_all(cluster)
+    nodes = {node.name for node in ever.node} - {EXPERIMENTS_FOLDER}
     ours = re.compile(rf"\.logs|\.up-.*|gateway\d+|{re.escape(KEPT_FILE)}")
     names = sorted(files_in(cluster.experiment_folder))
     return [cluster.experiment_folder / name for name in names if name in nodes or ours.fullmatch(name)]

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from beamloop.config.cluster import Cluster, Node, Role
-from beamloop.deploy.kept_settings import serve_kept_file
+from beamloop.control.kept_settings import serve_kept_file
 from beamloop.net.access import folder_of
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host

@@ -27,6 +27,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import VALUES_FORMAT, MemberList
 from beamloop.control.earlier.service import HandOver
 from beamloop.control.earlier.spares import archived_twice
+from beamloop.control.kept_settings import serve_kept_file
 from beamloop.control.log.watermarks import WatermarkReplica
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
@@ -463,6 +464,7 @@ async def run(
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = digest_by(partial(reduce_packet, live, threading.Semaphore(node.threads or host.cores)))
     WatermarkReplica(host, storage.router)
+    serve_kept_file(storage.router, host, cluster)
     hand_over = HandOver(host, node, storage, spare=partial(archived_twice, host, cluster))
     hear_members(storage.router, host, storage.log, lambda: edge.listening, hand_over.progress)
     async with asyncio.TaskGroup() as tasks:

@@ -47,9 +47,14 @@ def folder_of(cluster: Cluster, name: str) -> Path:
     return cluster.experiment_folder / name
 
 
-def members_here(cluster: Cluster) -> MemberList:
-    """The changes to the cluster file's nodes that those on this machine have saved. A dead disk says nothing."""
+def members_here(cluster: Cluster, *, patient: bool = False) -> MemberList:
+    """The changes to the cluster file's nodes that those on this machine have saved. A dead disk says nothing.
+
+    Nor does a slow one, unless the caller is `patient`.
+    """
     folders = (cluster.experiment_folder / name for name in files_in(cluster.experiment_folder))
+    if patient:
+        return members_in(folders)
     return reduce(MemberList.joined, look_at(folders, lambda it: members_in([it])).values(), MemberList())
 
 
