@@ -136,7 +136,7 @@ def _photons_by_noise(
         _count_below(photons, drift + whole + 1.5),
     )
     if _goes_below(photons, drift + whole + 1) and two_lowest > 2 * lowest:
-        return whole
+        return float(whole)
     # A shadow darkens a module too. So darkness only tells which way a drift went that the phase has shown.
     may_round_down = len(modules.slots) > 1 and whole == -1 and abs(offset + drift) > DRIFT_PHOTONS
     is_darker = may_round_down and _above_its_rings(background, modules, module) < (drift + whole) / 4 < 0
