@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from beamloop.control.steering import HALTED, AgentTime, AskAgentTime, HaltMotors
-from beamloop.errors import BeamloopError
+from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller, Done
 from tests.control.bench import Bench, Instrument
 from tests.control.test_unfenced import bench_with_records
@@ -435,5 +435,25 @@ def test_a_tune_does_not_begin_against_an_epoch_that_a_command_has_outdated():
         await bench.change(set={"jet_um": 5.0})
         assert (await bench.send(id="try-tune-t-begin", epoch=outdated)).code == "wrong_epoch"
         assert (await bench.send(id="try-tune-t-1", set={"jet_um": 1.0})).code == "trial_not_running"
+
+    bench.run(story)
+
+
+def test_a_halt_that_the_controller_has_failed_to_take_does_not_stand_in_for_its_stop():
+    bench = Bench()
+
+    def refuse(command):
+        raise Refused("The controller is busy.")
+
+    async def story():
+        bench.instrument.move_s = 20.0
+        await bench.send(id="move", set={"jet_um": 100.0})
+        await asyncio.sleep(1)
+        bench.world.kill("store0")
+        bench.instrument.stop = refuse
+        assert HALTED not in (await bench.send(id="stop", stop=True, epoch=1)).reason
+        del bench.instrument.stop
+        bench.world.start("store0")
+        assert (await bench.settled(0)).setting["jet_um"] < 90
 
     bench.run(story)

@@ -409,8 +409,8 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         if request.latest_move != latest_move:
             raise Refused("A move has been made since the halt was sent.")
         if request not in halts:
-            halts.append(request)
             stop(HALT_PREFIX + request.command, request.only)
+            halts.append(request)  # One that has failed must be tried again.
         return Done()
 
     def stop(command: str, only: tuple[str, ...]) -> None:
