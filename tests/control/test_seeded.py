@@ -121,18 +121,18 @@ def test_no_fault_costs_a_right_answer(seed, monkeypatch):
             order = orders.get(halt.removeprefix(HALT_PREFIX), math.inf)
             assert all(orders.get(name, 0) <= order for name in heard[: heard.index(halt)])
         made = [command for command, _ in bench.instrument.actuations if command not in waits]
-        halted = {name.removeprefix(HALT_PREFIX) for name in waits.keys() & heard}
+        halted = set()  # The stops whose halts have done their work, since no earlier move came after them.
+        for halt in waits.keys() & heard:
+            name, since = halt.removeprefix(HALT_PREFIX), bench.instrument.actuations[heard.index(halt) :]
+            if not any(targets and orders[it] < orders.get(name, 0) for it, targets in since):
+                halted.add(name)
         assert made == [
             d.command.id
             for d in accepted
             if d.command.id in made
             or not (d.failure_code in ("stopped", "outdated") or d.command.id in halted)
         ]
-        for name in halted & {
-            *made
-        }:  # A stop acts again only on a move that reached the gateway after its halt.
-            between = bench.instrument.actuations[heard.index(HALT_PREFIX + name) : heard.index(name)]
-            assert any(targets for _, targets in between)
+        assert halted.isdisjoint(made)
         for decision in accepted:
             if decision.failure_code == "outdated" and decision.command.id not in made:
                 # Somebody had turned a knob away from the move's epoch before the agent gave the move up.
