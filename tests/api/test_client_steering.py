@@ -18,6 +18,7 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.results import Advice, Verdict
 from beamloop.model.trials import Trial, TrialRequest, Tuning
+from beamloop.verdicts.jet.upset import BRIEF_S
 from tests.api.hutch import KNOBS
 from tests.api.support import wait_until
 
@@ -478,7 +479,8 @@ def test_the_verdict_on_a_move_between_two_series_is_that_of_the_first_frames(hu
     assert ana.wait_for_verdict(timeout_s=20).epoch == result.epoch
 
 
-def test_the_verdict_on_a_move_is_taken_from_the_series_that_takes_it_over(hutch, ana):
+@pytest.mark.parametrize(("held_s", "wait_s"), [(0.3, 4.5), (BRIEF_S, 0.0)])
+def test_the_verdict_on_a_move_is_taken_from_the_series_that_takes_it_over(hutch, ana, held_s, wait_s):
     first = wait_until(lambda: (it := ana.current()).edge.coverage.captured and it)
 
     def shown(result):
@@ -486,7 +488,7 @@ def test_the_verdict_on_a_move_is_taken_from_the_series_that_takes_it_over(hutch
         if result.setting["jet_um"] != 5:
             return result
         call = "undecided" if result.run == first.run else "better"
-        return replace(result, verdict=Verdict(first.epoch, yield_=call, held_s=0.3, wait_s=4.5))
+        return replace(result, verdict=Verdict(first.epoch, yield_=call, held_s=held_s, wait_s=wait_s))
 
     hutch.shown = shown
     ana.wait_for_move(ana.steer(jet_um=5))

@@ -56,6 +56,8 @@ from beamloop.model.user_metrics import UserMetric, UserMetrics
 
 T = TypeVar("T")
 
+# The next series judges the move to so brief an epoch. It is the verdicts' `BRIEF_S`, which takes a second to import.
+HANDED_ON_WITHIN_S = 1.2
 DECIDED_WITHIN_S = 10.0
 REINDEXING_POLL_S = 0.5
 
@@ -650,7 +652,9 @@ class Client(ShotCalls):
 def _has_ended_unjudged(result: Result) -> bool:
     """Whether it has ended without a frame, or before any verdict on its move could come."""
     verdict = result.verdict
-    is_early = verdict.held_s < verdict.wait_s and verdict.yield_ == verdict.hit_rate == "undecided"
+    is_brief = verdict.against is not None and verdict.held_s <= HANDED_ON_WITHIN_S
+    is_early = is_brief or verdict.held_s < verdict.wait_s
+    is_early &= verdict.yield_ == verdict.hit_rate == "undecided"
     return result.state != "open" and (is_early or not result.edge.coverage.captured)
 
 
