@@ -12,3 +12,6 @@
 The better cure is to judge such a move against the last stay that had settled, which changes `reference_of`.
 
 **Test.** The expected failure `tests/verdicts/test_waits_of_earlier_moves.py::test_a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset`.
+
+The fix of N3522 hid the test's first shape, two equal dips, but left the cause. The test now has a deep first dip and a shallow second one,
+which is still called, and is not called if the first stay is long.

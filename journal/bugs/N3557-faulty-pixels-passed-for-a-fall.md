@@ -18,3 +18,5 @@ module was still lifted, without a flag. Masking the pixels should avoid both.
 **Test.** `science/drifted_pedestal::faulty_pixels_below_zero_lift_no_others`. Two of its cases are expected failures.
 
 **Cost.** None.
+
+The fix of N3112, which caused this, is kept: that bug needed only an ordinary background, and made lanes lose frames.

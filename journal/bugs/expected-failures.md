@@ -115,3 +115,5 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3505](N3505-no-table-once-the-gateway-has-died.md) | `shots/corrections::the_counted_frames_can_be_read_once_the_counter_has_died` |
 | [N3211](N3211-the-demo-cannot-show-jet-off.md) | `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` |
 | [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | `verdicts/waits_of_earlier_moves::a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset` |
+| [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::faulty_pixels_below_zero_lift_no_others` |
+| [N3554](N3554-a-shadow-passed-for-a-fall.md) | `science/drifted_pedestal::whole_photons_of_a_module_s_drift_are_taken_off_and_flagged` |

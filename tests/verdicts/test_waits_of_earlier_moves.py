@@ -82,5 +82,5 @@ def test_a_later_measurement_does_not_change_the_wait_of_a_move(waits, wait_s):
 def test_a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset():
     review = new_review()
     verdicts(review, 0, level(0.2, 15), 0.0)
-    verdicts(review, 1, level(0.14, 1.5), 1.0, jet_um=Wait())
-    assert not is_called(verdicts(review, 2, np.r_[level(0.14, 2.5), level(0.6, 8)], 2.0, jet_um=Wait()))
+    verdicts(review, 1, level(0.1, 1.5), 1.0, jet_um=Wait())
+    assert not is_called(verdicts(review, 2, np.r_[level(0.3, 2.5), level(0.6, 8)], 2.0, jet_um=Wait()))
