@@ -1,5 +1,6 @@
 """Bluesky and the result PV against the real agent: a reading is of its own position, and is fresh or fails."""
 
+import math
 import time
 from itertools import permutations
 
@@ -175,3 +176,8 @@ def test_the_first_position_of_a_search_is_watched_for_as_long_as_a_close_call(h
     verdicts = Verdicts(beamloop.connect(hutch.urls), least_s=0, most_s=3)
     first, _ = readings_of(verdicts, find_best(verdicts, verdicts.knobs["jet_um"], [1, 2]))
     assert first["captured"] >= RATE_HZ and verdicts.least_s == 0
+
+
+def test_a_search_without_a_time_limit_leaves_its_first_position(hutch):
+    hutch.shown = lambda result: without_yield(result, has_cell=False)
+    assert search(hutch, math.inf) == 3

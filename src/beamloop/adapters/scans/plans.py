@@ -5,7 +5,7 @@ import math
 from collections.abc import Generator, Iterable
 from typing import Any
 
-from beamloop.adapters.scans.devices import NO_EPOCH, Knob, Verdicts
+from beamloop.adapters.scans.devices import MOST_S, NO_EPOCH, Knob, Verdicts
 from beamloop.api.wording.wording import intervals
 from beamloop.errors import InputError, Refused, require
 from beamloop.model.results import Result
@@ -34,7 +34,8 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     def scan() -> Generator[Any, Any, None]:
         nonlocal best
         earlier, least_s = verdicts.against, verdicts.least_s
-        verdicts.against, verdicts.least_s = NO_EPOCH, math.inf
+        verdicts.against = NO_EPOCH
+        verdicts.least_s = max(least_s, MOST_S) if verdicts.most_s == math.inf else math.inf
         first: Result | None = None
         seen, rivals = (
             list[Visit](),
