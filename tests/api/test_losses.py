@@ -211,3 +211,80 @@ def test_steering_is_out_of_order_only_without_a_sound_majority_of_store_nodes(s
         NodeReport(f"store{n}", "store", "ready", alarms=("etcd is slow",) * (n < slow)) for n in range(3)
     ]
     assert [it.code for it in situation_of(nodes).conditions] == [code]
+
+
+def test_an_outage_that_costs_pixels_is_not_dated_from_the_start_of_its_epoch():
+    night = Night()
+
+    async def story():
+        night.move()
+        await asyncio.sleep(100)
+        began_unix_s = night.world.host("clock").unix_time()
+        night.states["edge1"] = "silent"
+        await asyncio.sleep(10)
+        night.without_pixels = 7
+        await asyncio.sleep(5)
+        night.states["edge1"] = "ready"
+        await asyncio.sleep(20)
+        (outage,) = (it for it in (await night.situation()).past if it.code == "outage")
+        assert outage.loss == Loss(0, 7) and outage.since_unix_s == pytest.approx(began_unix_s, abs=3)
+
+    night.run(story)
+
+
+def test_a_process_that_returns_does_not_prolong_what_another_has_seen_end():
+    night = Night()
+
+    async def story():
+        night.states["edge1"] = "silent"
+        await asyncio.sleep(10)
+        night.world.kill("b")
+        night.states["edge1"] = "ready"
+        await asyncio.sleep(100)
+        await lose(night, 10)
+        await asyncio.sleep(100)
+        night.watchers["a"].acknowledge(1e12)
+        before = night.watchers["a"].past.events
+        assert [it.loss for it in before if it.code == "outage"] == [Loss(0, 0), Loss(1000, 0)]
+        night.world.start("b")
+        await asyncio.sleep(20)
+        assert night.watchers["a"].past.events == before and not (await night.situation()).past
+
+    night.run(story)
+
+
+@pytest.mark.parametrize("names", [("edge-1", "edge-2"), ("edge.1", "edge.2")])
+def test_a_past_event_names_each_node_although_the_names_differ_only_in_a_number(names):
+    night = Night()
+
+    async def story():
+        for silent in (*names, None):
+            night.states |= {name: "silent" if name == silent else "ready" for name in names}
+            await asyncio.sleep(10)
+        (event,) = (it for it in (await night.situation()).past if it.code == "edge_down")
+        assert all(name in " ".join(event.details) for name in names)
+
+    night.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its gaps make a new part, which has no mark.")
+def test_a_loss_that_release_0_7_0_told_in_full_stays_acknowledged():
+    night = Night()
+
+    async def story():
+        for name in "ab":
+            night.world.kill(name)
+        at_s = night.world.host("clock").unix_time()
+        await lose(night, 10)
+        await asyncio.sleep(20)
+        told = Event("outage", at_s, at_s + 12, "Saving was at risk", ("No",), Loss(1000, 0))
+        old = {
+            f"{past.EVENT_PREFIX}{at_s:015.3f}/outage/old": msgspec.json.encode(told),
+            "conditions/acknowledged": msgspec.json.encode(told.until_unix_s),
+        }
+        await open_store(night.world.host("old"), CLUSTER).commit({}, old)
+        night.world.start("a")
+        await asyncio.sleep(10)
+        assert await losses(night) == []
+
+    night.run(story)

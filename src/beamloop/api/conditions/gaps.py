@@ -60,8 +60,8 @@ class Gaps:
                 news += (found := list(self._gaps_after(kept, result)))
                 gaps = kept + found
             if edge.pixels.lost and not (known and known.hits_without_pixels):
-                end = frontier(result)
-                news.append(Gap((number, end[1] - 1), end, 0, result.began_unix_s))
+                end = frontier(result)[1]
+                news.append(self._gap(result, end - 1, end, 0))
             self._epochs[number] = _Epoch(result.run, edge.missing, edge.pixels.lost, result.leap, gaps)
         self._version = current.version
         return news
@@ -110,19 +110,18 @@ class Gaps:
 
     def _gaps_after(self, kept: list[Gap], result: Result) -> Iterator[Gap]:
         """The missing frames are the oldest of those that are absent. The others are still awaited."""
-
-        def gap(first: int, end: int, frames: int) -> Gap:
-            unix_s = unix_time_of(result.frame_times, first, result.rate_hz or self._rate_hz)
-            return Gap((result.epoch, first), (result.epoch, end), frames, unix_s)
-
         left = result.edge.missing - sum(it.frames for it in kept)
         reached = kept[-1].end[1] if kept else result.first_frame
         for window in self._windows_from(reached, result):
             if frames := min(window.edge.captured - window.edge.included, left):
-                yield gap(window.first_frame, window.end_frame, frames)
+                yield self._gap(result, window.first_frame, window.end_frame, frames)
             left, reached = left - frames, window.end_frame
         if left:  # They have no window yet, or are those of a leap.
-            yield gap(reached, max(frontier(result)[1], reached + 1), left)
+            yield self._gap(result, reached, max(frontier(result)[1], reached + 1), left)
+
+    def _gap(self, result: Result, first: int, end: int, frames: int) -> Gap:
+        unix_s = unix_time_of(result.frame_times, first, result.rate_hz or self._rate_hz)
+        return Gap((result.epoch, first), (result.epoch, end), frames, unix_s)
 
     def _windows_from(self, frame: int, result: Result) -> list[Window]:
         count = max(frontier(result)[1] - frame, 0) // Grid.at(self._rate_hz).window_frames + 1

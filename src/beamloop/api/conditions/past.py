@@ -13,6 +13,7 @@ from typing import NamedTuple, NoReturn
 import msgspec
 from msgspec.structs import replace
 
+from beamloop.api.conditions.catalogue import OUTAGE
 from beamloop.api.conditions.documents import Event, Span
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
@@ -22,6 +23,7 @@ EVENT_PREFIX = PREFIX + "past/"  # Followed by the time of its beginning, so the
 MOST_EVENTS = 5000  # Beyond it, the oldest are deleted.
 KEYS_A_COMMIT = 50
 RETRY_S = 1.0
+NOTICED_APART_S = 5.0  # Two processes notice one beginning within so long of each other.
 
 ONGOING_PREFIX = PREFIX + "ongoing/"  # Followed by the process's name.
 _SEEN_PREFIX = (
@@ -152,6 +154,15 @@ class Past:
     def is_acknowledged(self, it: Joined) -> bool:
         """An outage comes back if it turns out to have cost more than was told."""
         return bool(it.keys) and all(self._seen.get(key, -1) >= _lost_frames(it) for key in it.keys)
+
+    def has_seen_end(self, ongoing: Event) -> bool:
+        """Whether some process has watched it to its end. An outage without details is known only by its gaps."""
+        return any(
+            it.code == ongoing.code
+            and (it.code != OUTAGE or it.details)
+            and it.since_unix_s - NOTICED_APART_S <= ongoing.since_unix_s < it.until_unix_s
+            for it in self._events.values()
+        )
 
     def note_ongoing(self, events: list[Event]) -> None:
         if (encoded := msgspec.json.encode(events)) != self._ongoing:

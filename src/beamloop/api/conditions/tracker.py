@@ -11,7 +11,7 @@ from beamloop.api.conditions.documents import Condition, Event, Place, Span
 _ORDER = {code: place for place, code in enumerate(KINDS)}
 _TOLERANCE_S = 0.1  # Looks that are a second apart may be a little less so.
 _MOST_REMEMBERED = 12  # Of a condition's details.
-_FIGURE = re.compile(r"\b\d[\d,.]*")
+_FIGURE = re.compile(r"(?<![\w.-])\d[\d,.]*")  # Not the end of a name such as edge-1.
 
 
 class Tracker:

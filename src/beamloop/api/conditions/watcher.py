@@ -152,7 +152,8 @@ class Watcher:
         ended = [it for it in ended if not self._is_of_the_start(it)]
         if self.past.inherited is not None and not self._has_inherited:
             self._has_inherited = True
-            ended += tracker.inherit(self.past.inherited, unix_s)
+            unended = [it for it in self.past.inherited if not self.past.has_seen_end(it)]
+            ended += tracker.inherit(unended, unix_s)
         for event in filter(_is_kept, ended):
             self.past.add(event)
         if self._has_inherited and self._began_unix_s < math.inf:
