@@ -11,6 +11,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.deploy.joining import found_if_alone
 from beamloop.errors import InputError
 from beamloop.net.access import membership_of
@@ -29,7 +30,7 @@ CLUSTER = Cluster(DetectorConfig("", 1.0), InstrumentConfig("counter:1"), Indexi
 
 async def idle(host, _, node):
     router = Router()
-    answer_health(router, Health)
+    answer_health(router, lambda: Health(members=host.membership.members.known))
     async with host.listen(node.address, router):
         await asyncio.Future()
 
@@ -166,6 +167,33 @@ def test_a_founder_that_is_wiped_before_another_edge_node_has_joined_leaves_one_
         await site.start(*(name for name in HUTCH if name not in ("edge0", "store0")))
         await site.start("store0")
         assert len(site.stamps(*HUTCH)) == 1
+
+    told(story)
+
+
+@pytest.mark.parametrize("stage_of_edge1", [Stage.ACTIVE, Stage.DEAD, Stage.RETIRED], ids=lambda it: it.name)
+def test_wiped_nodes_rejoin_once_an_added_edge_node_confirms_the_founder(stage_of_edge1):
+    async def story(site):
+        world, wiped = site.world, [name for name in HUTCH if not name.startswith("edge")]
+        await site.start(*HUTCH)
+        before, added = site.stamps("edge0"), Node("edge3", "edge", "edge3:1")
+        run_added = partial(run_stamped, world, idle, cluster=CLUSTER, node=added)
+        world.start("edge3", run_added)
+        await asyncio.sleep(5)
+        entries = (
+            Member(NODES[1], stage_of_edge1),
+            Member(NODES[2], Stage.RETIRED),
+            Member(added, Stage.ACTIVE, 1),
+        )
+        world.hosts["edge0"].membership.members.learn(MemberList(entries))
+        for name in "edge1", "edge2", "edge3":
+            world.kill(name)
+        await site.start(*wiped, wiped=True)
+        assert site.stamps(*wiped) == {""}
+        world.start("edge3", run_added)
+        await asyncio.sleep(5)
+        assert site.stamps(*wiped) == before != {""}
+        assert (await site.health("store0")).ready
 
     told(story)
 

@@ -3,8 +3,8 @@
 A node with an empty disk asks the others. The first edge node draws a new identity only once every edge node and most
 store nodes have said that they know none. It does without an edge node that its own file alone lists, since its machine
 may have missed a `retire`. It may lose its disk at any moment and draw another, so no node but an edge
-node takes its word alone. Only an archive node asks the compute centre, so an archive that was left
-behind cannot draw the next team into its experiment.
+node takes its word alone. An edge node that was added after the cluster file was written can confirm it too. Only an
+archive node asks the compute centre, so an archive that was left behind cannot draw the next team into its experiment.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from typing import NoReturn
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, machine_of
 from beamloop.control.log import watermarks
+from beamloop.control.members.client import ask_health
 from beamloop.deploy.roles import Run
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.access import folder_of, hutch_experiments_here
@@ -155,6 +156,7 @@ class _Joining:
         membership.on_introduced = self._note
         async with host.listen(self._node.health_address, self._answer), asyncio.TaskGroup() as tasks:
             asking = [tasks.create_task(self._keep_asking(address)) for address in self._peers]
+            asking.append(tasks.create_task(self._keep_asking_added_edges()))
             experiment = membership.experiment or await self._decide()
             for task in asking:
                 task.cancel()
@@ -206,6 +208,24 @@ class _Joining:
             if self._host.now() > self._began + COMPARE_FILES_AFTER_S and self._heard.get(address) == "":
                 await self._ask_for_edges(address)
             await asyncio.sleep(ASK_EVERY_S * max(1, len(self._peers) / 20))
+
+    async def _keep_asking_added_edges(self) -> NoReturn:
+        """They may be all that is left to confirm the first edge node's word, and an empty disk does not name them."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(COMPARE_FILES_AFTER_S)
+                for edge in await self._edges_known_to_the_first():
+                    if edge.name != self._node.name and edge.health_address not in self._peers:
+                        self._peers[edge.health_address] = edge
+                        tasks.create_task(self._keep_asking(edge.health_address))
+
+    async def _edges_known_to_the_first(self) -> list[Node]:
+        """The host does not learn this list, since it may yet join another experiment than that node's."""
+        edges = self._cluster.nodes("edge")
+        if not edges or not self._heard.get(address := edges[0].health_address):
+            return []
+        health = await ask_health(self._host, address)
+        return health.members.read(edges) if health and health.members else []
 
     async def _ask_for_edges(self, address: str) -> None:
         if self._peers[address].role == "edge" and [self._node] == self._cluster.nodes("edge")[:1]:
