@@ -684,3 +684,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | 2 | open |
 | N3571 | 2 | open |
 | N3572 | 2 | open |
+| [N3581](N3581-empty-nodes-did-not-ask-added-edge-nodes.md) | 2 | fixed |
