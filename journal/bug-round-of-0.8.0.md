@@ -38,10 +38,15 @@ On one core, N3112's fix made a blank 7 to 10% dearer, which these runs do not s
 - One pulse id that is out of order makes every `add_values` sort the whole run again. A value that is named like a knob takes that knob's tolerance.
 - A coarse counter that jumps, followed by a pause, confirmed up to 21 frames too many in a probe. With N3106, trickling calls may keep a paused peer from timing out.
 - `so_far` ignores that a pair is in doubt. Glimpses may be too young after a gateway's pause. A burst frame with the cells 255 and 0 may get cell 0.
+- A standby may halt a record at rest whose target a cut-off agent then writes, and the ordered stop would skip that record. A plain knob's `stop` that fails is only logged.
+- Acknowledgements compare only frames, so later lost pixels may stay hidden. N3564's script once found no `edge_down` event at all, which was not traced.
+- `find_best` spends all of a finite `most_s` on its first position. After N3522's fix, `commission_stops_all_verdicts` called one of two changes in time, on crowded cores.
 - Not tried: tokens and HTTPS, NFS, limits of a cgroup, and racks in an overload of the processors.
 
 ### Not done
 
+- The earlier cases were rerun only where a fix was near. The audit, the drills and a whole rolling upgrade from 0.7.0 were not run, only the upgrade of single parts.
+- The case `motors/bluesky_starts_a_motor_after_stop` needs exit status 0 from a late stop, which was N3327. A copy that needs 1 passes.
 - The holes N708 to N712 and N874, and N608, N696, N2162, N2163, N2722 and N714.
 - N651 and N3032: the proposed cure changes the timing of about twelve earlier cases that declare `upset_s = 0`. The 5% was measured again on only five pairs of jet and wait.
 - Codes on alarms, clock errors for simulated hosts, the checker of the first screen, and the healthy run of ten minutes.

@@ -544,9 +544,9 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3111](N3111-half-built-connection.md) | 3 | fixed |
 | [N3112](N3112-a-module-stored-a-photon-high.md) | 1 | fixed |
 | [N3113](N3113-lanes-stopped-reducing.md) | 2 | fixed |
-| N3114 | 2 | open |
+| [N3114](N3114-workers-take-cores-while-lanes-lose-frames.md) | 2 | open |
 | [N3115](N3115-new-series-lengthened-transitions.md) | 3 | fixed in part |
-| N3116 | S | open |
+| [N3116](N3116-the-ledger-waits-behind-the-lanes.md) | S | open |
 | [N3120](N3120-final-verdicts-were-erased-while-two-edge-nodes-were-silent.md) | 1 | fixed |
 | [N3121](N3121-old-epochs-lost-their-coverage-while-two-edge-nodes-were-silent.md) | 1 | fixed |
 | [N3122](N3122-two-api-processes-disagreed-on-an-old-epoch.md) | 1 | fixed |
@@ -682,6 +682,18 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | 3 | open |
 | [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | 3 | open |
 | [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | 2 | open |
-| N3571 | 2 | open |
-| N3572 | 2 | open |
+| [N3551](N3551-resuming-twice-overwrote-settings.md) | 2 | fixed |
+| [N3552](N3552-resumed-export-elsewhere.md) | 2 | fixed |
+| [N3553](N3553-a-slow-disk-hid-the-added-nodes.md) | 2 | fixed |
+| [N3554](N3554-a-shadow-passed-for-a-fall.md) | 2 | fixed in part |
+| [N3555](N3555-cluster-file-without-a-last-newline.md) | 2 | fixed |
+| [N3556](N3556-real-bright-frames-lost-a-photon.md) | 2 | fixed |
+| [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | 2 | open |
+| [N3561](N3561-lost-pixels-dated-an-outage-from-the-start-of-its-epoch.md) | 2 | fixed |
+| [N3562](N3562-a-returning-api-process-prolonged-an-outage.md) | 2 | fixed |
+| [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | 3 | open |
+| [N3564](N3564-a-past-event-forgot-nodes-with-a-hyphen-in-their-names.md) | 3 | fixed |
+| [N3571](N3571-a-halt-that-failed-counted-as-carried-out.md) | 2 | fixed |
+| [N3572](N3572-wait-gave-up-on-a-knob-without-a-wait.md) | 2 | fixed |
+| [N3573](N3573-find-best-failed-without-a-time-limit.md) | 3 | fixed |
 | [N3581](N3581-empty-nodes-did-not-ask-added-edge-nodes.md) | 2 | fixed |

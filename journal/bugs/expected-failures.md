@@ -117,3 +117,4 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | `verdicts/waits_of_earlier_moves::a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset` |
 | [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::faulty_pixels_below_zero_lift_no_others` |
 | [N3554](N3554-a-shadow-passed-for-a-fall.md) | `science/drifted_pedestal::whole_photons_of_a_module_s_drift_are_taken_off_and_flagged` |
+| [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | `api/losses::a_loss_that_release_0_7_0_told_in_full_stays_acknowledged` |

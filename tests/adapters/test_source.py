@@ -107,6 +107,7 @@ def test_an_odd_value_costs_only_itself_and_is_named(name, odd):
     *_, image = messages_of((1, PIXELS, good), (2, PIXELS, good | {name: odd}), stream_delay_s=None)
     assert (image.number, image.pixels.shape) == (1, (2, 2))
     assert [name in warning for warning in image.warnings] == [True]
+    assert image.tag == (NO_TAG if name == "tag" else 1)
     read = {"tag": image.tag == 1, "slot": image.slot == 3, "monitor": image.monitor == 2}
     read |= {"photon_ev": image.photon_ev == 9e3} | {it: it in image.values for it in ("x_mm", "pulse_id")}
     assert {key for key, is_there in read.items() if not is_there} == {name} & read.keys()
