@@ -595,7 +595,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3176](N3176-pandas-rounded-pulse-ids.md) | 1 | fixed |
 | [N3177](N3177-dry-wells-left-the-rates.md) | 1 | fixed |
 | [N3178](N3178-a-stepped-stage-could-not-be-binned.md) | 2 | fixed |
-| [N3179](N3179-a-negative-monitor-was-said-to-read-zero.md) | 2 | The words are fixed. A negative monitor still gives no hit r |
+| [N3179](N3179-a-negative-monitor-was-said-to-read-zero.md) | 2 | fixed in part |
 | [N3180](N3180-loss-in-bursts.md) | 1 | fixed |
 | [N3181](N3181-dead-lane-at-arming.md) | 1 | fixed |
 | [N3182](N3182-unwatched-loss-understated.md) | 1 | fixed |
@@ -685,9 +685,9 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3551](N3551-resuming-twice-overwrote-settings.md) | 2 | fixed |
 | [N3552](N3552-resumed-export-elsewhere.md) | 2 | fixed |
 | [N3553](N3553-a-slow-disk-hid-the-added-nodes.md) | 2 | fixed |
-| [N3554](N3554-a-shadow-passed-for-a-fall.md) | 2 | fixed in part |
-| [N3555](N3555-cluster-file-without-a-last-newline.md) | 2 | fixed |
-| [N3556](N3556-real-bright-frames-lost-a-photon.md) | 2 | fixed |
+| [N3554](N3554-a-shadow-passed-for-a-fall.md) | 1 | fixed |
+| [N3555](N3555-cluster-file-without-a-last-newline.md) | 3 | fixed |
+| [N3556](N3556-real-bright-frames-lost-a-photon.md) | 1 | fixed |
 | [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | 2 | open |
 | [N3561](N3561-lost-pixels-dated-an-outage-from-the-start-of-its-epoch.md) | 2 | fixed |
 | [N3562](N3562-a-returning-api-process-prolonged-an-outage.md) | 2 | fixed |
