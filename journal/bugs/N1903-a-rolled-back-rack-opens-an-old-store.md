@@ -1,6 +1,6 @@
 # N1903: a rolled-back rack opens an old store
 
-**State.** Open. Most of it is fixed.
+**State.** Fixed.
 
 **Found by.** A model that read the fix of N1900. Another ran its script on real processes.
 
@@ -23,8 +23,14 @@ On real processes, the rolled-back rack waited for the paused node, and every ep
 **Cost.** If the whole hutch loses power, and a rack of one node that was alive until then stays dead, the store waits until that node is started or retired.
 A larger rack had that cost already. Each time that such a node falls silent or comes back, the agent saves one or two more entries in the witness.
 
-**What is left.** A rollback to a moment when the other rack was dead, while that rack is silent again, leaves the same disks and answers as a plain restart.
-Only a third keeper of watermarks can tell them apart, as for [N632](N632-returning-rack-commits-nothing.md). That was not tried. The expected failure is
-`control/rolled_back_machine::a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing`.
+**Second fix.** A rollback to a moment when the other rack was dead, while that rack is silent again, leaves the same disks and answers as a plain restart.
+So the exception for nodes that were dead before is deleted, and one rule is left: a single domain vouches for the store only through a node that has kept running.
+
+A third keeper of watermarks was weighed first. The store's or the agent's machine cannot be one, because it is rolled back with the store: that would have passed the test, which leaves the agent's disk alone, and cured nothing.
+The archive hears of a commit only later, and not at all while the link is down.
+
+`a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing` was an expected failure, and passes. Two tests demanded the very opening that is unsafe, and now demand the wait and the way out of it.
+
+**Cost of the second fix.** If the store and every node of the only living rack restart together, nothing is counted or steered until the dead rack is started or retired. Before, that was so only if the rack had died with them.
 
 **Rank.** 1

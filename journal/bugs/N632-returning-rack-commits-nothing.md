@@ -19,3 +19,14 @@ retired, and at once with three racks.
 
 **Attempt that failed.** Letting any two nodes keep a watermark made the expected failure pass. But a rack then committed alone although the other may open
 the store without it, which is the forgotten commit above, and an agent that reached one of three racks kept its lease (N806). Three tests failed, and it was undone.
+
+**Looked at again, after [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md).** A now opens the store without B only if one of its nodes has kept running. So B could safely go on alone if A were known to be dead, and not merely cut off.
+Silence cannot show that. A refused connection would pass the finder's script, which kills processes, but a rack without power refuses nothing, and a firewall refuses for the living.
+
+The proposal to let the store's machine keep watermarks fails too. Take two histories, in both of which B is dead first and A stays up:
+
+1. The control machine restarts.
+2. A is cut off, B returns and commits, and then dies. The control machine is rolled back to before those commits, and A is connected again.
+
+A has heard nothing in either, and the control machine has the same disk, whatever is kept on it. If B may commit alone, the store must therefore stay closed in the first history too.
+That would trade this bug for a stop at every restart of the control machine beside a dead rack, which is the likelier of the two.

@@ -98,7 +98,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | `verdicts/tune::a_hold_does_not_chase_a_dropout_that_begins_during_a_move` |
 | [N3151](N3151-a-silent-machine-shifted-the-tags.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_shifts_no_tag` |
 | [N3152](N3152-quick-acquisitions-shared-a-run.md) | `adapters/jungfrau_shared_runs::an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next` |
-| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | `control/rolled_back_machine::a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing` |
 | [N3010](N3010-near-misses-take-half-of-the-disk.md) | `edge/near_misses::near_misses_take_little_of_the_room_that_hits_may_need` |
 | [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | `ledger/lost_store::the_current_result_does_not_wait_for_the_history_though_the_log_has_no_copy_yet` |
 | [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | `ledger/old_epochs::a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop` |

@@ -46,7 +46,7 @@ async def opens_within(bench, seconds):
 
 
 @pytest.mark.parametrize("field", ["rack", "machine"])
-@pytest.mark.parametrize("restarted", [[], ["agent0", "agent1", *FIRST]], ids=["store", "hutch"])
+@pytest.mark.parametrize("restarted", [[], ["agent0", "agent1", "edge0"]], ids=["store", "all but a node"])
 def test_the_store_opens_without_a_domain_that_was_dead_before(field, restarted):
     bench = in_pairs(field=field)
 

@@ -55,19 +55,6 @@ def test_a_node_that_has_kept_running_vouches_for_the_store(restarted):
     bench.run(story)
 
 
-def test_the_hutch_restarts_again_and_again_without_a_lone_node_that_was_dead_before():
-    bench = in_racks("aab")
-
-    async def story():
-        lose(bench, "edge2")
-        await asyncio.sleep(3)
-        for _ in range(2):
-            await restart_store_and(bench, *REST_OF_THE_HUTCH)
-            assert await opens_within(bench, 5)
-
-    bench.run(story)
-
-
 @pytest.mark.parametrize("was_dead_once", [False, True])
 def test_a_rack_that_has_restarted_waits_for_the_other(was_dead_once):
     bench = in_racks("aab")
@@ -88,13 +75,15 @@ def test_a_rack_that_has_restarted_waits_for_the_other(was_dead_once):
     bench.run(story)
 
 
+@pytest.mark.parametrize("dead_for_s", [0, 3])
 @pytest.mark.parametrize(("racks", "dead"), [("aab", ["edge2"]), ("aabb", ["edge2", "edge3"])])
-def test_the_sealed_store_opens_once_the_dead_rack_is_retired(racks, dead):
+def test_the_sealed_store_opens_once_the_dead_rack_is_retired(racks, dead, dead_for_s):
     bench = in_racks(racks)
 
     async def story():
         await bench.change(set={"jet_um": 1})
         lose(bench, *dead)
+        await asyncio.sleep(dead_for_s)
         await restart_store_and(bench, *REST_OF_THE_HUTCH)
         assert not await opens_within(bench, 5)
         operator = bench.world.host("operator")
@@ -105,5 +94,7 @@ def test_the_sealed_store_opens_once_the_dead_rack_is_retired(racks, dead):
         assert await opens_within(bench, 12)
         assert (await bench.decision("c1")).state == "settled"
         await bench.change(set={"jet_um": 2})
+        await restart_store_and(bench, *REST_OF_THE_HUTCH)
+        assert await opens_within(bench, 5)
 
     bench.run(story)

@@ -69,6 +69,6 @@ def test_one_rack_cannot_confirm_that_the_store_is_current_while_the_only_other_
     roll_back(racks, old, paused)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a restart beside a dead rack.")
-def test_a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing():
-    roll_back("aabb", [0, 1], [2, 3], dead_then=[2, 3])
+@pytest.mark.parametrize(("racks", "other"), [("aabb", [2, 3]), ("aab", [2])])
+def test_a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing(racks, other):
+    roll_back(racks, [0, 1], other, dead_then=other)

@@ -10,7 +10,7 @@ earlier terms, and what the control log holds after that is all that will ever b
 A store that shows no loss can do without one edge node, or a dispensable failure domain. One that does cannot: the
 node that holds the other copy may have lost its disk too, and would not know. Nor is one node's word ever enough,
 since it may have been rolled back with the store. The same goes for one failure domain, unless one of its nodes has
-kept running, or its watermark says that the silent nodes were dead before.
+kept running. Nothing on their disks can stand in for that, since those may be from any earlier moment.
 
 If neither the store nor the control log has anything, the experiment is new or the hutch has lost all. Unless it is
 known to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart. It is
@@ -139,7 +139,7 @@ class Restorer:
                 f"One edge node alone cannot vouch for it, so it waits for every edge node, and {', '.join(silent)} "
                 "does not answer."
             )
-        if silent and self._may_all_be_rolled_back(silent, testimony):
+        if silent and self._may_all_be_rolled_back(silent):
             commands = " and ".join(f"`beamloop cluster retire {name} --powered-off`" for name in silent)
             raise Unreachable(
                 "The edge nodes that answer share a rack or machine and have all restarted, so their disks may be as "
@@ -149,13 +149,12 @@ class Restorer:
         self._patience_s = patience_s
         return testimony, held
 
-    def _may_all_be_rolled_back(self, silent: list[str], testimony: ControlLogContents) -> bool:
+    def _may_all_be_rolled_back(self, silent: list[str]) -> bool:
         """Whether one fault could have taken the store and every edge node that answers back to the same moment."""
         answering = self._answering(silent)
         share_a_domain = any(answering <= set(domain) for domain in self._control_log.keepers.domains)
         one_kept_running = any(self._control_log.served_an_agent.get(name) for name in answering)
-        were_dead_before = any(set(silent) <= set(domain) for domain in testimony.kept.dispensable)
-        return share_a_domain and not one_kept_running and not were_dead_before
+        return share_a_domain and not one_kept_running
 
     async def _gap_stays(self, held: dict[str, bytes]) -> bool:
         is_backup = SEQUENCE_KEY in held and not any(self._control_log.served_an_agent.values())

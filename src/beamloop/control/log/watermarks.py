@@ -357,8 +357,7 @@ class WatermarkQuorum:
         """The domains that watermarks should call so now.
 
         With three that answer, any one may fail and leave two. Otherwise only silent ones can be done without.
-        A domain of one node never holds both copies. It is named only while it is silent, so that a single domain
-        which is left can open the store after a restart.
+        A domain of one node never holds both copies, and is left out.
         """
         domains = self.domains
         if all(len(it) == 1 for it in domains):
@@ -378,7 +377,7 @@ class WatermarkQuorum:
         silent = [it for it in domains if heard.isdisjoint(it)]
         if len(domains) - len(silent) > COPIES:
             return tuple(it for it in domains if len(it) > 1)
-        return tuple(it for it in silent if it in before or len(heard) >= COPIES)
+        return tuple(it for it in silent if len(it) > 1 and (it in before or len(heard) >= COPIES))
 
     async def fence(self, name: str, term: int, seal: bytes) -> Kept:
         return await self._call(name, FenceAgents(term, seal))
