@@ -188,7 +188,8 @@ def main():
         shares = np.array_split(np.arange(options.edges), min(options.processes, options.edges))
         calls = [(serve_edges, cluster, options, share.tolist(), began) for share in shares]
         if options.stand_ins:
-            calls = [(serve_live_logs, cluster, options, draw_lanes(options), BLOCK_FRAMES, began)]
+            truth = Truth(options.seed, options.hits, options.rate)
+            calls = [(serve_live_logs, cluster, truth, draw_lanes(options), BLOCK_FRAMES, began)]
         with helpers(cluster, *calls) as store_pid:
             uvloop.run(measure(Path(folder), cluster, options, began, store_pid))
 

@@ -31,12 +31,13 @@ from beamloop.science.geometry import tiled_geometry
 CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212").text()
 
 
-def make_cluster(folder, rate_hz, edges, ledgers=1):
+def make_cluster(folder, rate_hz, edges, ledgers=1, knobs=None):
     (folder / "detector.geom").write_text(tiled_geometry((256, 256), 0.4, 100.0, 9537.0).text())
     (folder / "protein.cell").write_text(CELL)
     nodes = local_nodes({"edge": edges, "ledger": ledgers}, free_addresses(), threads=1)
     detector = DetectorConfig("detector.geom", rate_hz)
-    cluster = Cluster(detector, InstrumentConfig("127.0.0.1:1"), IndexingConfig("protein.cell"), nodes)
+    instrument = InstrumentConfig("127.0.0.1:1", knobs=knobs or {})
+    cluster = Cluster(detector, instrument, IndexingConfig("protein.cell"), nodes)
     write_cluster(cluster, folder / "cluster.toml")
     return read_cluster(folder / "cluster.toml")
 
@@ -77,7 +78,10 @@ class Truth:
             0x9E3779B97F4A7C15
         )
         key = (key ^ (key >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-        return (key >> np.uint64(11)) / 2.0**53 / self.hit_share
+        return (key >> np.uint64(11)) / 2.0**53 / self.share_at(frames)
+
+    def share_at(self, frames):
+        return self.hit_share
 
     def frames(self, frames):
         rows, draw = np.zeros(len(frames), ROW), self.draw(frames)

@@ -26,13 +26,13 @@ from beamloop.storage.protocol import (
     Holdings,
     SaveBatch,
 )
-from benchmarks.ledger.ledger_rig import Truth, until
+from benchmarks.ledger.ledger_rig import until
 from benchmarks.ledger.made_up_log import answer_fetches, cut
 
 BLOCKS_MADE_AT_ONCE = 32
 
 
-def serve_live_logs(cluster, options, lane_of, block_frames, began):
+def serve_live_logs(cluster, truth, lane_of, block_frames, began):
     nodes, held = cluster.nodes("edge"), BatchSet()
     unsent, followers, kept = [[] for _ in nodes], {}, {}
 
@@ -58,7 +58,6 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
         return Holdings(nodes[place].name, held, held, BatchSet(), accepting=True)
 
     async def capture():
-        truth = Truth(options.seed, options.hits, options.rate)
         await until(lambda: began.value)
         for first in range(0, len(lane_of), BLOCKS_MADE_AT_ONCE):
             places = lane_of[first : first + BLOCKS_MADE_AT_ONCE].tolist()
@@ -66,7 +65,7 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
             records, row_ends, peak_ends = cut(
                 truth.frames(np.arange(bounds[0], bounds[-1])), bounds, "n_peaks"
             )
-            await asyncio.sleep(began.value + bounds[-1] / options.rate - time.monotonic())
+            await asyncio.sleep(began.value + bounds[-1] / truth.rate_hz - time.monotonic())
             for n, place in enumerate(places):
                 rows, peaks = (
                     records.rows[row_ends[n] : row_ends[n + 1]],
