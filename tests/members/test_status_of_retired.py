@@ -11,6 +11,7 @@ from beamloop.cli import cluster as command
 from beamloop.cli._nodes import node_view
 from beamloop.control.members.client import begin
 from beamloop.control.members.protocol import AddNode, RetireNode
+from beamloop.storage.upkeep.drain import Drain
 from tests.members.test_changes import ChangingSite, node_of
 
 
@@ -83,3 +84,48 @@ def test_status_and_a_repeated_retire_say_whether_to_keep_the_disk(monkeypatch, 
         # After a change of `data`, the disk has folders that nobody has looked at.
         covered = f"records in {site.cluster.data}/{name}, {site.cluster.data}/experiments/*/{name}. No other folder"
         assert (covered in said) == safe, said
+
+
+@pytest.fixture
+def alarms_of(monkeypatch):
+    """The drain's alarms of a node, every 20 ms for ten seconds. A monitor looks too seldom to see a short one."""
+    drains, run = {}, Drain.run
+    monkeypatch.setattr(Drain, "run", lambda it: drains.update({it._host.name: it}) or run(it))
+
+    async def watch(name):
+        return [await asyncio.sleep(0.02) or drains[name].alarms() for _ in range(500)]
+
+    return watch
+
+
+@pytest.mark.parametrize("name", ["edge0", "archive0"])
+def test_a_node_that_was_drained_is_safe_from_the_moment_that_it_is_retired(alarms_of, name):
+    site = ChangingSite(archives=3)
+
+    async def story():
+        await site.start()
+        await site.beam(3)
+        await asyncio.sleep(5)
+        return (await asyncio.gather(alarms_of(name), site.change(RetireNode(name))))[0]
+
+    assert not any(site.world.run(story()))
+
+
+def test_a_retired_node_that_comes_back_with_the_only_copies_says_so_until_it_has_handed_them_over(alarms_of):
+    site = ChangingSite(edges=2)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        await site.add("edge2")
+        await site.add("edge3")
+        for name in "edge0", "edge1":
+            site.world.kill(name)
+        await asyncio.gather(
+            *(site.change(RetireNode(name, powered_off=True)) for name in ("edge0", "edge1"))
+        )
+        site.world.start("edge0")
+        return await alarms_of("edge0")
+
+    alarms = site.world.run(story())
+    assert any(alarms) and not alarms[-1]

@@ -138,6 +138,8 @@ def replace_nodes_under_load(machines):
                 code, words = machines.run(HUTCH, command)
                 assert code == 0, words
         machines.wait_for(lambda client: included(client) == machines.sent)
+        # The API reuses a look at the nodes for half a second.
+        machines.wait_for(lambda it: sum(one["state"] == "retired" for one in it.get("nodes")) == 2)
         status = machines.run(HUTCH, f"status --url {machines.cluster.nodes('api')[0].address}")[1]
         assert "safe to switch off: edge0, archive0." in status
         assert machines.run(CENTRE, "audit")[0] == 0

@@ -2,13 +2,15 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
 from rich.text import Text
 
 from beamloop.api.conditions.answers import loss_text
-from beamloop.api.conditions.catalogue import OUTAGE
+from beamloop.api.conditions.catalogue import KINDS, OUTAGE, code_of
 from beamloop.api.conditions.documents import Condition, Event, Situation
 from beamloop.api.wording.wording import clock_time
 from beamloop.cli._render import plain
+from beamloop.model.results import EARLIER, Result
 
 PAST_SHOWN = 5
 STYLES = {"ok": "green", "info": "dim", "warning": "bold yellow", "critical": "bold white on red"}
@@ -40,6 +42,17 @@ def situation_lines(situation: Situation) -> Iterator[Text]:
     if situation.past:
         yield Text("Past events, which `beamloop status --acknowledge` takes off this list:")
         yield from (plain(f"  {event_text(event)}", "dim") for event in situation.past[:PAST_SHOWN])
+
+
+def with_unlisted_warnings(result: Result, situation: Situation) -> Result:
+    """Keeps only the warnings that no condition covers. A condition begins some seconds after its warning."""
+    codes = {condition.code for condition in situation.conditions}
+
+    def is_unlisted(warning: str) -> bool:
+        code = code_of(warning) or "remark"
+        return not warning.startswith(f"{EARLIER}:") and codes.isdisjoint((code, *KINDS[code].explained_by))
+
+    return replace(result, warnings=tuple(filter(is_unlisted, result.warnings)))
 
 
 def event_text(event: Event) -> str:

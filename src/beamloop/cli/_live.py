@@ -54,7 +54,7 @@ class LiveView:
                     ]
                 against = epochs.get(result.verdict.against)
                 parts: list[RenderableType] = [
-                    result_view(result, against, earlier.own, with_warnings=False),
+                    result_view(replace(result, warnings=()), against, earlier.own),
                     *wrong,
                 ]
                 parts += [plain(self.note, "italic")] * bool(self.note)

@@ -63,9 +63,7 @@ def plain(text: str, style: str = "") -> Text:
     return Text(printable(text), style)
 
 
-def result_view(
-    result: Result, against: Result | None, own: Sequence[UserMetric] = (), *, with_warnings: bool = True
-) -> RenderableType:
+def result_view(result: Result, against: Result | None, own: Sequence[UserMetric] = ()) -> RenderableType:
     tone, title, detail, of_trial, so_far = astuple(headline(result))
     against = None if of_trial else against
     stale = is_stale(result)
@@ -103,7 +101,7 @@ def result_view(
         parts.append(tag_view(result, COLOURS))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
     since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
-    for warning in result.warnings * with_warnings:
+    for warning in result.warnings:
         has_passed = warning.startswith(f"{EARLIER}:")
         parts.append(plain(f" {warning}", "dim") if has_passed else plain(f"! {warning}", "bold yellow"))
     age = "stale" if stale else f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state

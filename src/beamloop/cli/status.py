@@ -69,26 +69,26 @@ def _show(client: "Client") -> None:
     from rich.console import Group
 
     from beamloop.api.documents import NodeReport
-    from beamloop.cli._conditions import situation_lines
+    from beamloop.cli._conditions import situation_lines, with_unlisted_warnings
     from beamloop.cli._nodes import node_view
     from beamloop.cli._render import result_view, show
     from beamloop.cli._user_metrics import fetch
     from beamloop.cli.trial import show_running_trial
 
     # The rest is shown even if there is no result: it says why.
-    nodes, lines = node_view(client.get("nodes", list[NodeReport])), []
+    nodes, situation = node_view(client.get("nodes", list[NodeReport])), None
     with suppress(InputError):  # An API process that has yet to be upgraded has no conditions.
-        lines = list(situation_lines(client.conditions()))
+        situation = client.conditions()
     try:
         result = client.current()
         against = None if result.verdict.against is None else client.epoch(result.verdict.against)
         own = fetch(client, result.epoch, result.verdict.against)
         show_running_trial(client)
-        show(result_view(result, against, own, with_warnings=not lines))
+        show(result_view(with_unlisted_warnings(result, situation) if situation else result, against, own))
     except Unreachable:
         raise Unreachable(
             "There are no results yet, or none that can be confirmed. They need a ledger, the control store "
             "and a detector that has been armed. Try again once the nodes above are well."
         ) from None
     finally:
-        show(Group(*lines, nodes))
+        show(Group(*(situation_lines(situation) if situation else ()), nodes))

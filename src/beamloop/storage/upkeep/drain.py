@@ -29,7 +29,7 @@ class Drain:
     def __init__(self, log: Log, peers: Peers) -> None:
         self._log, self._peers = log, peers
         self._host, self._members = log.host, log.host.membership.members
-        self._left = 0
+        self._left = 0  # Of a count that began after it was retired. One from before is out of date by then.
 
     def alarms(self) -> list[str]:
         if self._left and self._members.known.stage(self._host.name) == Stage.RETIRED:
@@ -46,9 +46,9 @@ class Drain:
             await asyncio.sleep(POLL_S)
             await self._peers.asked_again()
             if self._peers.advertised_by(staying := self._peers.staying()) is not None:
-                await self._round(staying)
+                await self._round(staying, is_retired=known.stage(self._host.name) == Stage.RETIRED)
 
-    async def _round(self, staying: list[Peer]) -> None:
+    async def _round(self, staying: list[Peer], *, is_retired: bool) -> None:
         """Gives each batch that needs it one more copy. Pixels go along unless they would be trimmed."""
         places, answers = places_among(staying), {it: it.holdings for it in staying if it.answering}
         whole = {peer: holdings.whole for peer, holdings in answers.items() if holdings}
@@ -61,7 +61,7 @@ class Drain:
         archived = BatchSet.union(holdings.archived for holdings in answers.values() if holdings)
         with_pixels = self._log.whole - (archived & twice(held)) - twice(whole)
         without = self._log.batches - with_pixels - twice(held)
-        self._left = len(with_pixels) + len(without)
+        self._left = len(with_pixels) + len(without) if is_retired else 0
         async with asyncio.TaskGroup() as copies:
             for wanted, holdings, pixels in (
                 (with_pixels - archived, whole, True),
