@@ -51,3 +51,11 @@ On one core, N3112's fix made a blank 7 to 10% dearer, which these runs do not s
 - N651 and N3032: the proposed cure changes the timing of about twelve earlier cases that declare `upset_s = 0`. The 5% was measured again on only five pairs of jet and wait.
 - Codes on alarms, clock errors for simulated hosts, the checker of the first screen, and the healthy run of ten minutes.
 - 500 seeds of the new faults of published results, of which nine were run. The JUNGFRAU 4M at 2,200 frames/s. The older bugs of indexing and merging.
+
+### The end of the first pass
+
+The same two benchmarks on 58371d50, the last commit of the pass, gave 529, 502 and 560 hits/s (0.7.0: 421, 538, 535), and 6,232, 6,830 and 7,101 frames/s (6,654, 7,637, 7,430).
+This time the host took more from the new code. So the fixes may have cost several percent of the frames.
+
+That commit passed CI here and failed it on another machine, in two tests on real processes. Both were faults of the product that only a quickly starting command could see:
+[N3761](bugs/N3761-status-hid-a-new-warning.md) and [N3762](bugs/N3762-a-drained-node-said-that-it-was-not.md).
