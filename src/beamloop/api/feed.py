@@ -27,7 +27,7 @@ from beamloop.ledger.publishing.published import HEAD_KEY, PREFIX, Head, decode_
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 
-READ_EVERY_S = 0.03  # Ages are overstated by up to this, and by one commit's period.
+READ_EVERY_S = 0.03
 CONFIRM_WITHIN_S = 1.0
 CUT_OFF_AFTER_S = 0.7
 
@@ -193,7 +193,7 @@ class Feed:
                 self.recent.take(key, value)
         if before and before.version == head.version:
             return
-        as_of_s = self._bound.computed_after_s(head.version)
+        as_of_s = self._bound.computed_after_s(head.version, head.times, self._host.now())
         if as_of_s is not None and self._held.accept(head.current, as_of_s):
             self._held_as_stored = self.recent.stored(head.current.epoch)
             self._changed.set()

@@ -66,8 +66,9 @@ class Broadcast:
                     viewer.let_go.set()
 
     async def open(self) -> Response:
+        asked_s = self._host.now()
         await self._feed.current()
-        return _Events(self)
+        return _Events(self, asked_s)
 
     @contextmanager
     def seat(self) -> Iterator[None]:
@@ -79,14 +80,13 @@ class Broadcast:
         finally:
             self._seats_taken -= 1
 
-    async def serve(self, outlet: Outlet, send: Send) -> None:
+    async def serve(self, outlet: Outlet, send: Send, asked_s: float) -> None:
+        """A viewer dates the first event by its request. So that event's clock is `asked_s`, when the request came."""
         await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
         first = self._feed.held()
         if first is None:
             raise AssertionError("a stream opens only once there is a result")
-        viewer = _Viewer(
-            outlet, _place(first) if outlet.offer(self._event(first, self._host.now())) else (-1, False)
-        )
+        viewer = _Viewer(outlet, _place(first) if outlet.offer(self._event(first, asked_s)) else (-1, False))
         self._viewers.add(viewer)
         try:
             await viewer.let_go.wait()
@@ -105,14 +105,14 @@ class Broadcast:
 
 
 class _Events(Response):
-    def __init__(self, broadcast: Broadcast) -> None:
+    def __init__(self, broadcast: Broadcast, asked_s: float) -> None:
         super().__init__()
-        self._broadcast = broadcast
+        self._broadcast, self._asked_s = broadcast, asked_s
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         with self._broadcast.seat():
             async with asyncio.TaskGroup() as tasks:
-                serving = tasks.create_task(self._broadcast.serve(scope[OUTLET], send))
+                serving = tasks.create_task(self._broadcast.serve(scope[OUTLET], send, self._asked_s))
                 while (await receive())["type"] != "http.disconnect":
                     pass
                 serving.cancel()

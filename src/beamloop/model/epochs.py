@@ -13,6 +13,7 @@ from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL, Indexing
 from beamloop.model.setups import Setup
 from beamloop.model.tags import Tagging
+from beamloop.model.writer_times import WriterTimes
 
 WITHOUT_A_MOVE = ("restart", "late", "leap")  # These causes of an epoch are the detector's, and move no knob.
 
@@ -109,3 +110,4 @@ class Watermark(msgspec.Struct, frozen=True):
     # The run and number of the oldest frame that a gateway may yet save, however old it is.
     unsaved_from: tuple[int, int] | None = None
     targets: dict[str, float | str] = {}  # During a transition: those of the command under way.
+    times: WriterTimes | None = None  # Of its commit. `lag_s` holds as of their `made_s`, or later.

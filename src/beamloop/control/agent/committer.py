@@ -19,6 +19,7 @@ from beamloop.control.log.watermarks import Follows
 from beamloop.control.store.protocol import fits_one_commit
 from beamloop.errors import Unreachable
 from beamloop.model.epochs import Watermark
+from beamloop.model.writer_times import WriterClock
 from beamloop.net.host import Host
 from beamloop.storage.copies import Domain
 
@@ -59,6 +60,7 @@ class Committer:
         self.commit_s = 0.0  # What the latest commit took.
         self._host = host
         self._lease = lease
+        self._clock = WriterClock(host.now, host.random.getrandbits(63))
         self._control_log = control_log
         self._sequencer = sequencer
         self._first = self._next = stored.sequence + 1
@@ -198,9 +200,12 @@ class Committer:
                     )
                     mark, made_at = present, now
                 self._marked_in = self._begun if mark else self._marked_in
-                dated = mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at)
+                times = self._clock.times()
+                dated = mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at, times=times)
                 await self._lease.commit(writes | map_writes([], dated))
-                self._newest = (self._next - 1, dated) if dated else self._newest
+                if dated:
+                    self._clock.note_landed(dated.beat)
+                    self._newest = self._next - 1, dated
                 return
             await asyncio.sleep(RETRY_S)
 

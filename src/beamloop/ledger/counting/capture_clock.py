@@ -34,7 +34,7 @@ class CaptureClock:
     def hear(self, mark: Watermark, now: float) -> None:
         if mark.beat == self._beat:
             return
-        self._beat, sent_after = mark.beat, self.bound.computed_after_s(mark.beat)
+        self._beat, sent_after = mark.beat, self.bound.computed_after_s(mark.beat, mark.times, now)
         as_of = -math.inf if sent_after is None else sent_after - mark.lag_s
         self.note(Place(mark.run, mark.captured), as_of, now, mark.late_below, mark.late_s)
 

@@ -63,6 +63,7 @@ from beamloop.model.results import (
     Verdict,
     Window,
 )
+from beamloop.model.writer_times import WriterClock
 from beamloop.net.epoch_store import Numbers
 from beamloop.net.host import Host
 
@@ -100,7 +101,8 @@ class Publisher:
         self.held = HeldResults(ledger_state, high_water)
         self._upheld = Numbers()  # Epochs whose published calls the judge has taken over in this tenure.
         self._unchecked: list[int] = []  # Recent epochs that have not been made due in this tenure, in order.
-        self._address = address
+        self._address, self._random = address, host.random
+        self._clock = WriterClock(host.now, 0)
         self._version = self._term = 0
         self._old_before = self._old_version = 0  # As the predecessor left them in the head.
         self._stored_epoch = -1  # The store has a result for every epoch up to this one.
@@ -115,6 +117,7 @@ class Publisher:
         self._stored_epoch = head.current.epoch if head else -1
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
         self._old_before, self._old_version = (head.old_before, head.old_version) if head else (0, 0)
+        self._clock = WriterClock(self._now, self._random.getrandbits(63))
         self.held.begin()
         self._upheld, self._unchecked = Numbers(), sorted(self._join.entries_by_epoch.recent)
         self._check_newest(UPHELD_AT_ONCE if head else len(self._unchecked))
@@ -197,6 +200,7 @@ class Publisher:
     def prepare(self) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         high_water, entries_by_epoch = self._high_water, self._join.entries_by_epoch
+        times = self._clock.times()  # Before any age is worked out.
         was_current, current = high_water.newest_epoch, self._advance()
         first_known = self._first_known()
         self.note({number: [] for number in self.held.released()})
@@ -245,7 +249,7 @@ class Publisher:
         log = self._ledger_state.result_log
         obsolete = dict.fromkeys(high_water.obsolete()[: MAX_KEYS_A_COMMIT - len(keys)])
         old = max(log.old_before, self._old_before), max(log.old_version, self._old_version)
-        head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address, *old))}
+        head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address, *old, times))}
         shown = len(keys) == len(others) and not (
             self._due or self._unchecked or self._join.unread or self._join.waits_for_pages()
         )
@@ -299,6 +303,8 @@ class Publisher:
         return {key: self._value(key) for key in keys}
 
     def committed(self, writes: Writes) -> None:
+        if HEAD_KEY in writes:
+            self._clock.note_landed(self._version)
         self._high_water.note_written(writes)
 
     def _value(self, key: str) -> bytes:

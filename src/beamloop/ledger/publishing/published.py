@@ -11,6 +11,7 @@ import msgspec
 
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY
 from beamloop.model.results import Result, Window
+from beamloop.model.writer_times import WriterTimes
 
 PREFIX = "results/"
 HEAD_KEY = RESULTS_HEAD_KEY
@@ -26,6 +27,7 @@ class Head(msgspec.Struct, frozen=True):
     ledger: str  # The address of the active ledger, for `ledger.queries.messages`.
     old_before: int = 0  # The store may lack keys of the epochs before this one. The ledger has those.
     old_version: int = 0  # No result that has left the store has a higher one.
+    times: WriterTimes | None = None  # The ages in `current` were worked out after these were taken.
 
 
 decode_head = msgspec.msgpack.Decoder(Head).decode
