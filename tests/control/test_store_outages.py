@@ -117,3 +117,26 @@ def test_a_standby_that_is_cut_off_with_the_store_wastes_no_settled_frames(turne
         assert in_transitions_s(bench) < 0.5
 
     bench.run(story)
+
+
+def test_the_wait_for_a_silent_rival_counts_in_the_age_of_inherited_counts():
+    bench = Bench(agents=3)
+
+    async def story():
+        active = await outage(bench, 12)
+        silent, successor = sorted({"agent0", "agent1", "agent2"} - {active})
+        bench.world.pause(silent)
+        bench.world.partition([active], ["store0"])
+        bench.world.start("store0")
+        lags_s, began = [], bench.instrument.armings[0].began
+        while not lags_s or lags_s[-1] > 1:
+            beat = bench.map.watermark.beat
+            await bench.until(lambda beat=beat: bench.map.watermark.beat > beat)
+            mark = bench.map.watermark
+            if mark.times:  # Not one that the opening of the store has put back.
+                lags_s.append(mark.lag_s)
+                assert mark.lag_s + 0.05 >= bench.world.now() - began - mark.captured / RATE_HZ
+        assert len(lags_s) > 2
+        assert await bench.active_agent() == successor
+
+    bench.run(story)

@@ -61,7 +61,9 @@ TENURES = st.tuples(st.integers(1, 80), st.floats(-0.5, MAX_DRIFT), st.floats(-1
 @given(st.lists(TENURES, min_size=1, max_size=5), st.integers(), st.floats(0, 0.2), st.floats(0, 0.5))
 def test_no_age_is_understated(tenures, seed, pause_share, lost_share):
     random = Random(seed)
-    story = Story(lambda: random.uniform(0, 5) if random.random() < pause_share else 10 ** random.uniform(-4, -1))
+    story = Story(
+        lambda: random.uniform(0, 5) if random.random() < pause_share else 10 ** random.uniform(-4, -1)
+    )
 
     def is_lost():
         return random.random() < lost_share

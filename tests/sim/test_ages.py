@@ -9,7 +9,9 @@ from beamloop.sim.seeded.faults import Focus
 from beamloop.sim.seeded.run import run_seed
 from beamloop.sim.virtual.world import VirtualHost
 
-FOCUS = Focus(("pause", "delay", "kill", "rollback", "disk_slow", "cut_out"), ("agent", "ledger", "store", "api"))
+FOCUS = Focus(
+    ("pause", "delay", "kill", "rollback", "disk_slow", "cut_out"), ("agent", "ledger", "store", "api")
+)
 SLOWEST_CLOCK = 1 - MAX_DRIFT / 2
 
 

@@ -144,10 +144,13 @@ class Agent:
     async def _work(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
         was_cut_off = bool(self._rivals) and await self._waited_for_the_hutch()
+        asked_at = host.now()
         offers = await ask_rivals(host, self._rivals) if was_cut_off or self._store_was_away() else []
         halts = self._halting.undecided
         offers += self._uncommitted()
-        sequencer, stored = await resume(host, cluster, self._store, lease.term, offers, halts.values())
+        sequencer, stored = await resume(
+            host, cluster, self._store, lease.term, offers, asked_at, halts.values()
+        )
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
         sequencer.on_tagging(cluster.tagging, host.now())
         if self._cell:

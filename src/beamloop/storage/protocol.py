@@ -154,6 +154,7 @@ class AskRange(Message, frozen=True):
     first_frame: int
     end_frame: int
     end_run: int | None = None  # The run of `end_frame`, if the range goes on through later runs.
+    newest_suffices: bool = False  # The answer may have `newest` in place of the batches.
 
     @property
     def first(self) -> tuple[int, int]:
@@ -162,6 +163,12 @@ class AskRange(Message, frozen=True):
     @property
     def end(self) -> tuple[int, int]:
         return self.run if self.end_run is None else self.end_run, self.end_frame
+
+
+class SavedFrame(msgspec.Struct, frozen=True):
+    frame: int
+    time_s: float
+    ago_s: float = 0.0  # The node has held it for at least so long.
 
 
 class InRange(Message, frozen=True):
@@ -173,6 +180,7 @@ class InRange(Message, frozen=True):
     unindexed: int  # So many are included only because the node has yet to read them. It does that at once.
     # Those of them that the node keeps while it reaches no other. Not even their rows are saved.
     unsaved: BatchSet = msgspec.field(default_factory=BatchSet)
+    newest: SavedFrame | None = None  # Of the run. It may lie before the range.
 
 
 class AskSizes(Message, frozen=True):

@@ -21,6 +21,7 @@ from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
 from beamloop.storage.log import Log
 from beamloop.storage.lost_pixels import LostPixels
+from beamloop.storage.newest_frames import NewestFrames
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import (
     AskHoldings,
@@ -36,6 +37,7 @@ from beamloop.storage.protocol import (
     Fetched,
     FollowLog,
     Holdings,
+    InRange,
     PauseArchiveRepair,
     PauseRepair,
     Probe,
@@ -91,6 +93,7 @@ class Storage:
         self._drain = Drain(self.log, self.peers)
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
+        self._newest = NewestFrames(self.log)
         self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._slow_pull_at = self._unproven_at = self._narrow_at = self._readers_rest_until = -math.inf
         self._lost_pixels = LostPixels(host)
@@ -260,6 +263,8 @@ class Storage:
         return self.writer.needs_the_network or (needs_the_disk and self.log.times.behind(self._host.now()))
 
     async def _range(self, request: AskRange, payload: memoryview) -> Answer:
+        if request.newest_suffices and self.writer.takes_rows and (newest := self._newest.lately(request)):
+            return InRange(BatchSet(), 0, newest=newest)
         found = await self._frame_index.answer(request, payload)
         return (
             found if self.writer.takes_rows else replace(found, unsaved=found.batches & self.writer.deferred)

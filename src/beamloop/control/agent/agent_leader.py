@@ -71,10 +71,14 @@ async def resume(
     cluster: Cluster,
     store: Store,
     term: int,
-    offers: Sequence[Uncommitted] = (),
-    halts: Collection[SubmitCommand] = (),
+    offers: Sequence[Uncommitted],
+    asked_at: float,
+    halts: Collection[SubmitCommand],
 ) -> tuple[Sequencer, Stored]:
-    """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it."""
+    """Returns a sequencer that goes on from the store, and from those of the predecessors' `offers` that fit it.
+
+    The offers were made after `asked_at`, so dating them by that understates no age.
+    """
     numbers = SEQUENCE_KEY, OPENED_KEY, HIGHEST_USED_RUN_KEY
     entries = await store.read(keys=[HEAD_KEY, MEMBERS_KEY, *numbers], prefixes=[epoch_map.PREFIX])
     decode_stored(entries.pop(MEMBERS_KEY, b"{}"), MemberList).require_known_format()
@@ -82,7 +86,7 @@ async def resume(
     stored = Stored(sequence, opened, entries.pop(HEAD_KEY, None))
     known = epoch_map.EpochMap(cluster.detector.rate_hz)
     known.apply(entries, None)
-    changes = inherited(offers, sequence, stored.head, beat_before(term, known.watermark), host.now())
+    changes = inherited(offers, sequence, stored.head, beat_before(term, known.watermark), asked_at)
     for change in changes:
         known.apply({key: it for key, it in change.writes.items() if key.startswith(epoch_map.PREFIX)}, None)
     head = decode_head(changes[-1].writes[HEAD_KEY] if changes else stored.head)

@@ -18,7 +18,9 @@ from typing import NamedTuple
 from beamloop.model.writer_times import WriterTimes
 
 READS_KEPT = 256
-MAX_DRIFT = 0.01  # Seconds a second, by which the writer's clock may outrun the reader's. Ten times what NTP allows.
+MAX_DRIFT = (
+    0.01  # Seconds a second, by which the writer's clock may outrun the reader's. Ten times what NTP allows.
+)
 
 
 class _Tie(NamedTuple):
@@ -58,7 +60,11 @@ class AgeBound:
             return -math.inf
         tie, old = _Tie(times.tenure, times.landed_s, self._landed_after_s(times.landed_version)), self._tie
         # No value is made after it has arrived. If a tie says so, the reader's clock has stood still.
-        if old and old.tenure == tie.tenure and tie.passed_at(times.made_s) < old.passed_at(times.made_s) <= now:
+        if (
+            old
+            and old.tenure == tie.tenure
+            and tie.passed_at(times.made_s) < old.passed_at(times.made_s) <= now
+        ):
             tie = old
         self._tie = tie
         return min(tie.passed_at(times.made_s), now)

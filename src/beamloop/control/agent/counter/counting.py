@@ -122,10 +122,10 @@ class Counting:
     def on_frame_saved(self, frame: int, now: float) -> None:
         self.leaps.note_saved(frame, now)
 
-    def on_newest_saved(self, frame: int, time_s: float, now: float) -> None:
+    def on_newest_saved(self, frame: int, time_s: float, now: float, saved_ago_s: float = 0.0) -> None:
         """No saved frame of the current run is known to be newer. `time_s` is its timestamp."""
         self._hidden_lag.note_saved(self._timeline.run, frame, now)
-        self.gains.note_saved(frame, time_s, now)
+        self.gains.note_saved(frame, time_s, now, saved_ago_s)
         if (pace := self._even_pace.note_saved(frame, time_s, now)) and self._is_live:
             self._timeline.dating.rate.note_pace(pace)
 

@@ -67,16 +67,17 @@ class Gains:
         rises.append(rise)
         self.counter_rose_at = now
 
-    def note_saved(self, frame: int, time_s: float, now: float) -> None:
+    def note_saved(self, frame: int, time_s: float, now: float, saved_ago_s: float = 0.0) -> None:
         if frame <= self.newest:
             return
-        last, taken_by = self._saved[-1] if self._saved else self._on_the_same_clock(now), now
+        last = self._saved[-1] if self._saved else self._on_the_same_clock(now)
+        taken_by = saved_by = max(now - saved_ago_s, last.taken_by if last else -math.inf)
         if last and 0 < (since_s := time_s - last.time_s) < FASTEST_CLOCK * (now - last.taken_by):
-            taken_by = min(last.taken_by + since_s, now)
+            taken_by = min(last.taken_by + since_s, saved_by)
             if self._saved:
                 self._paces.append((frame - last.frame) / since_s)
             elif taken_by < self._began_after:  # The clock stood still between the two runs.
-                taken_by = now
+                taken_by = saved_by
         self._saved.append(_Saved(frame, time_s, taken_by))
         self.found_at = now
 

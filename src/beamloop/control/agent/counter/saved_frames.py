@@ -18,7 +18,14 @@ from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.storage.batch import parse_lots
-from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange
+from beamloop.storage.protocol import (
+    MAX_BATCHES_A_FETCH,
+    AskRange,
+    FetchBatches,
+    Fetched,
+    InRange,
+    SavedFrame,
+)
 from beamloop.storage.streams import stream_kind
 
 ASK_EVERY_S = (
@@ -30,6 +37,7 @@ AWAITED_EVERY_S = 0.05
 TRAILS_S = 0.1  # Of frames: more than a beat, and what lanes take to save one.
 MADE_UP_S = 10.0  # Of frames. No counter lags by so many.
 TIMEOUT_S = 1.0
+_NONE = SavedFrame(-1, math.nan)
 
 
 async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer, images: ImageCount) -> NoReturn:
@@ -52,12 +60,12 @@ async def _keep_asking_node(
                 compared_at = host.now()
             if doubted := sequencer.counting.doubted_from:
                 with suppress(BeamloopError):
-                    frame, _ = await _newest_frame(caller, *doubted)
+                    frame = (await _newest_frame(caller, *doubted)).frame
                     if doubted == sequencer.counting.doubted_from:
                         sequencer.counting.on_frame_saved(frame, host.now())
             if (run := images.unproven_run) is not None:
                 with suppress(BeamloopError):
-                    if (await _newest_frame(caller, run, 0))[0] >= 0:
+                    if (await _newest_frame(caller, run, 0)).frame >= 0:
                         images.on_frame_saved(run, host.now())
             can_wait = sequencer.counting.counter_trouble or (run is not None and not images.counts_alone)
             await asyncio.sleep(ASK_SLOWLY_EVERY_S if can_wait else ASK_EVERY_S)
@@ -74,35 +82,38 @@ def _compare_every_s(counting: Counting, now: float) -> float:
 async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Caller) -> None:
     gains, timeline, run = sequencer.counting.gains, sequencer.timeline, sequencer.timeline.run
     made_up_from = min(timeline.counts.captured + math.ceil(MADE_UP_S * timeline.dating.rate.hz), MAX_FRAME)
-    frame, time_s = await _newest_frame(caller, run, max(gains.newest, strays.highest(run)) + 1, made_up_from)
+    saved = await _newest_frame(caller, run, max(gains.newest, strays.highest(run)) + 1, made_up_from)
     found_at, count = host.now(), timeline.counts.captured
     if run != timeline.run:
         return
     uncounted_s = found_at - sequencer.counting.times.uncounted_after + TRAILS_S
-    if frame > count + uncounted_s * timeline.dating.rate.hz and await strays.includes(run, frame, count):
-        frame = -1
-    if frame < 0 and gains.newest < min(strays.highest(run), count - 1):
-        frame, time_s = await _newest_frame(caller, run, gains.newest + 1, count)
+    is_ahead = saved.frame > count + uncounted_s * timeline.dating.rate.hz
+    if is_ahead and await strays.includes(run, saved.frame, count):
+        saved = _NONE
+    if saved.frame < 0 and gains.newest < min(strays.highest(run), count - 1):
+        saved = await _newest_frame(caller, run, gains.newest + 1, count)
         found_at = host.now()
-    if frame > gains.newest and run == timeline.run:
-        sequencer.counting.on_newest_saved(frame, time_s, found_at)
+    if saved.frame > gains.newest and run == timeline.run:
+        sequencer.counting.on_newest_saved(saved.frame, saved.time_s, found_at, saved.ago_s)
 
 
-async def _newest_frame(
-    caller: Caller, run: int, first_frame: int, end_frame: int = MAX_FRAME
-) -> tuple[int, float]:
-    """The highest number, and its `time_s`, in the last batch of each writer that reaches into the range. Or -1."""
-    found = await caller.call(AskRange(run, first_frame, end_frame), InRange, timeout_s=TIMEOUT_S)
+async def _newest_frame(caller: Caller, run: int, first_frame: int, end_frame: int = MAX_FRAME) -> SavedFrame:
+    """A node that is saving the run knows it by heart. Otherwise the last batch of each writer in the range is read."""
+    request = AskRange(run, first_frame, end_frame, newest_suffices=True)
+    found = await caller.call(request, InRange, timeout_s=TIMEOUT_S)
+    if found.newest:
+        return found.newest if found.newest.frame >= first_frame else _NONE
     last = [
         BatchId(stream, bounds[-1] - 1)
         for stream, bounds in (found.batches - found.unsaved).bounds.items()
         if stream_kind(stream) in FRAME_KINDS
     ]
     if not last:
-        return -1, math.nan
+        return _NONE
     packet = await caller.exchange(FetchBatches(last[-MAX_BATCHES_A_FETCH:]), timeout_s=TIMEOUT_S)
     expect(packet, Fetched)
     of_run = (lot.records.rows for lot in parse_lots(packet.payload) if lot.records.run == run)
     in_range = (rows[rows["frame"] < end_frame] for rows in of_run)
     newest = (rows[rows["frame"].argmax()] for rows in in_range if len(rows))
-    return max(((int(row["frame"]), float(row["time_s"])) for row in newest), default=(-1, math.nan))
+    frames = (SavedFrame(int(row["frame"]), float(row["time_s"])) for row in newest)
+    return max(frames, key=lambda it: it.frame, default=_NONE)
