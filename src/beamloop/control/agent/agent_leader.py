@@ -278,8 +278,10 @@ class AgentLeader:
             began = self._host.now()
             counted = await self._read_counter(mover, outages, numbering, forgotten)
             await self._read_knobs()
+            # What the watermark trails by when a command ends the epoch goes to the transition.
+            is_quiet = self.sequencer.steady and not self.sequencer.head.move
             if counted:
-                is_due = self.sequencer.steady or began >= beat_at
+                is_due = is_quiet or began >= beat_at
             else:
                 is_due = "knobs" not in self._troubles and began >= beat_at + UNCOUNTED_BEAT_S
             if self.sequencer.changes.uncommitted or is_due:
@@ -290,9 +292,7 @@ class AgentLeader:
             if self.sequencer.head.move or self.sequencer.energy.due_ev is not None:
                 mover.wake()
             with suppress(TimeoutError):
-                async with asyncio.timeout(
-                    BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S
-                ):
+                async with asyncio.timeout(BEAT_S if is_quiet or self._troubles else SETTLING_POLL_S):
                     await self._read_now.wait()
             self._read_now.clear()
 

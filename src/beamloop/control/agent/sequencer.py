@@ -272,8 +272,8 @@ class Sequencer:
         return only
 
     def on_decision_committed(self, now: float) -> None:
-        """Until now nothing could move, so the epoch has kept growing."""
-        if self._log.waits_for_person or (self.caught_up(now) and not self.head.retuning):
+        """A person may act from now on. Otherwise the epoch grows until its order is due, and the mover ends it."""
+        if self._log.waits_for_person:
             self.end_outdated_epoch(now)
 
     def caught_up(self, now: float) -> bool:
