@@ -222,6 +222,8 @@ class Sequencer:
             is_first_in_load = self.head.retuning and self.head.last_stop.epoch != epoch.number + 1
             if command.epoch >= epoch.number + is_first_in_load:
                 self.end_outdated_epoch(now)
+        elif not earlier and self.caught_up(now) and not self.head.retuning:
+            self.end_outdated_epoch(now)  # So that the rejection names the transition.
         order, still = self.head.order, now - self._confirmed_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
         halted = FALLEN.partition(": ")[2] * self.counting.bars_moves(self.catalogue.epochs, now)
