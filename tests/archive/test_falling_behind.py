@@ -8,6 +8,7 @@ from random import Random
 from hypothesis import given
 from hypothesis import strategies as st
 
+from beamloop.archive.node import OVERDUE_AFTER_S, Archive
 from beamloop.archive.shares import share_of
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Caller, Done
@@ -18,6 +19,7 @@ from beamloop.storage.copies import held_twice
 from beamloop.storage.protocol import CopyBatches
 from beamloop.storage.streams import new_stream
 from beamloop.storage.upkeep.census import Census
+from tests.archive.test_pulling import pixel_bytes
 from tests.storage.site import Site, records_for
 from tests.storage.test_batchset import ids
 
@@ -75,6 +77,25 @@ def test_a_partner_that_is_slow_costs_no_third_copy():
 
     site.world.run(story())
     assert {len(holders) for holders in site.holders(site.archives).values()} == {2}
+
+
+def test_the_others_pull_for_a_node_that_is_too_slow_for_its_share(monkeypatch):
+    """Its window stays shut, as when it waits for a core and takes its late probes for a queue."""
+    site, admit = Site(edges=4, archives=4, hit_bytes=30_000), Archive._admit
+
+    async def slowly(archive, size_bytes):
+        await asyncio.sleep(archive._name == "archive1")
+        await admit(archive, size_bytes)
+
+    async def story():
+        await site.start()
+        await site.beam(12, blocks_per_s=40)
+        await asyncio.sleep(3 * OVERDUE_AFTER_S - 12)
+
+    monkeypatch.setattr(Archive, "_admit", slowly)
+    site.world.run(story())
+    assert site.fewest_copies(site.archives) >= 2
+    assert site.world.link.carried_bytes < 1.1 * pixel_bytes(site)
 
 
 def test_only_the_streams_of_a_node_that_drops_out_move_and_they_are_spread():

@@ -13,7 +13,7 @@ from functools import partial
 from typing import NoReturn
 
 from beamloop.archive.losses import LOOK_EVERY_S, Losses
-from beamloop.archive.shares import fetches_for, share_of
+from beamloop.archive.shares import fetches_for, newest_of, relief_by, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
@@ -52,6 +52,7 @@ ASK_TIMEOUT_S = 2.0
 BUSY_PROBE_S = 0.01
 IDLE_PROBE_S = 0.25
 STUCK_AFTER_S = 1.0  # Without any pixels arriving. The paths are then probed with large packets.
+OVERDUE_AFTER_S = 10.0  # A batch that the archive has lacked for so long may be pulled by another node.
 RESTORE_BYTES = 1 << 20
 RESTORE_WITHOUT_ALL_S = 10.0
 MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
@@ -101,6 +102,8 @@ class Archive:
         )
         self._whole, self._apart, self._elsewhere, self._at_edge = Census(), Census(), Census(), Census()
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
+        self._lacked = BatchSet()  # By the whole archive, when this node last looked.
+        self._relief = BatchSet()  # What it pulls for slow nodes, while its own share leaves it time.
         self._turn = asyncio.Lock()
         self._room = asyncio.Event()
         self._unsaved_bytes = 0
@@ -123,6 +126,7 @@ class Archive:
             )
             tasks.create_task(self._paths.run())
             tasks.create_task(keep_trying(self._restore))
+            tasks.create_task(self._look_for_slow_nodes())
             tasks.create_task(self.hand_over.run())
             await self._probe_forever(tasks)
 
@@ -149,9 +153,6 @@ class Archive:
                 tasks.create_task(keep_trying(partial(self._pull, source), pause_s=0))
 
     def health(self) -> Health:
-        at_edge = self._at_edge.take(
-            {it.node.name: it.holdings.whole for it in self._sources if it.holdings}
-        ).once
         gauges = {
             "pulled_bytes_total": self._pulled_bytes,
             "window_bytes": self._window.size_bytes,
@@ -159,7 +160,7 @@ class Archive:
         }
         silent = [source.node.name for source in self._sources if not source.holdings]
         held = self._whole.take(self._held())
-        if (backlog := at_edge - held.twice) or not silent:  # Or it is not known.
+        if (backlog := self._whole_at_edge() - held.twice) or not silent:  # Or it is not known.
             gauges["backlog_batches"] = len(backlog)
         silent_peers = [name for name, peer in self.storage.peers.by_name.items() if not peer.answering]
         alarms = [
@@ -222,14 +223,39 @@ class Archive:
             or self._host.now() < self._pull_after
         ):
             return BatchSet()
-        share = self._my_share(source.node, source.holdings.whole)
-        return share and share - self._elsewhere.take(elsewhere).once - storage.log.whole - self._claimed
+        share = share_of(self._name, self._seats, self._pullers(source.node.name), source.holdings.whole)
+        own = self._lacking(share, elsewhere) - self._claimed
+        return own or newest_of(
+            self._lacking(self._relief & source.holdings.whole, elsewhere) - self._claimed
+        )
 
-    def _my_share(self, edge: Node, batches: BatchSet) -> BatchSet:
-        name, peers = self._name, self.storage.peers
-        pullers = ((node, one) for node, one in peers.answering() if one.accepting and one.pulling)
-        others = (node.name for node, one in pullers if edge.name not in one.unreached)
-        return share_of(name, sorted([name, *peers.by_name]), sorted([name, *others]), batches)
+    def _lacking(self, batches: BatchSet, elsewhere: dict[str, BatchSet]) -> BatchSet:
+        return batches and batches - self._elsewhere.take(elsewhere).once - self.storage.log.whole
+
+    @property
+    def _seats(self) -> list[str]:
+        return sorted([self._name, *self.storage.peers.by_name])
+
+    def _pullers(self, edge: str = "") -> list[str]:
+        pullers = (
+            (node, one) for node, one in self.storage.peers.answering() if one.accepting and one.pulling
+        )
+        return sorted([self._name, *(node.name for node, one in pullers if edge not in one.unreached)])
+
+    async def _look_for_slow_nodes(self) -> NoReturn:
+        peers = self.storage.peers
+        while True:
+            await asyncio.sleep(OVERDUE_AFTER_S)
+            before, self._lacked = self._lacked, BatchSet()
+            if (elsewhere := peers.advertised_by(peers.by_name.values())) is not None:
+                self._lacked = self._lacking(self._whole_at_edge(), elsewhere).copy()
+            overdue = self._lacked & before
+            self._relief = relief_by(self._name, self._seats, self._pullers(), self._lacked, overdue)
+
+    def _whole_at_edge(self) -> BatchSet:
+        return self._at_edge.take(
+            {it.node.name: it.holdings.whole for it in self._sources if it.holdings}
+        ).once
 
     async def _restore(self) -> None:
         """When both edge copies of a batch are gone, give it back. Repair there makes the second."""

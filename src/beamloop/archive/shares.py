@@ -9,6 +9,7 @@ from beamloop.storage.streams import of_streams, writer_place
 
 MAX_FETCH_BYTES = 16 << 20  # Each fetch costs both nodes many turns at the GIL, whatever its size.
 FETCHES_A_WINDOW = 4
+NEWEST_BATCHES = 64
 WINDOWS_CLAIMED = (
     4  # More would keep two nodes pulling the same batches long after their shares have changed.
 )
@@ -20,12 +21,33 @@ def share_of(name: str, nodes: Sequence[str], pullers: Sequence[str], batches: B
     `pullers` are those that reach the edge node with these batches. No other stream moves when one drops out.
     Nodes that disagree on `pullers` only pull twice, or late.
     """
+    return of_streams(batches, lambda stream: _puller_of(stream, nodes, pullers) == name)
 
-    def puller(stream: int) -> str:
-        lap, seat = divmod(writer_place(stream), len(nodes))
-        return nodes[seat] if nodes[seat] in pullers else pullers[(lap + seat) % len(pullers)]
 
-    return of_streams(batches, lambda stream: puller(stream) == name)
+def relief_by(
+    name: str, nodes: Sequence[str], pullers: Sequence[str], lacking: BatchSet, overdue: BatchSet
+) -> BatchSet:
+    """What this node pulls of the `lacking` batches of others: streams with `overdue` ones go to those who have none.
+
+    The owner of such a stream goes on from its oldest batch, and the other from its newest, until they meet. So when all
+    nodes are behind, as after an outage, none is idle and hardly a batch crosses the link twice.
+    """
+    late = {_puller_of(stream, nodes, pullers) for stream in overdue.bounds}
+    if name in late:
+        return BatchSet()
+    prompt = [it for it in pullers if it not in late]
+    return share_of(name, nodes, prompt, of_streams(lacking, overdue.bounds.__contains__))
+
+
+def newest_of(batches: BatchSet) -> BatchSet:
+    """The end of each stream."""
+    ends = {stream: bounds[-2:] for stream, bounds in batches.bounds.items()}
+    return BatchSet({it: [max(first, end - NEWEST_BATCHES), end] for it, (first, end) in ends.items()})
+
+
+def _puller_of(stream: int, nodes: Sequence[str], pullers: Sequence[str]) -> str:
+    lap, seat = divmod(writer_place(stream), len(nodes))
+    return nodes[seat] if nodes[seat] in pullers else pullers[(lap + seat) % len(pullers)]
 
 
 def fetches_for(
