@@ -153,6 +153,12 @@ class Host(Protocol):
     def core_numbers(self) -> tuple[int, ...]:
         """The cores that this process may run on, as its machine numbers them."""
 
+    def claim_cores(self) -> None:
+        """Ask the machine's other processes to put off, for a moment, the work on these cores that can wait."""
+
+    def cores_are_claimed(self) -> bool:
+        """Whether a process has just asked that for any of the cores that this one may run on."""
+
     def processor_times_s(self) -> tuple[float, float]:
         """How long the calling thread has run in all, and how long it has waited for a core. Zeros if not known."""
 

@@ -20,6 +20,7 @@ from beamloop.model.addresses import is_host, split_address
 from beamloop.net import compiled, steps
 from beamloop.net.calls import running_background
 from beamloop.net.computing import compute
+from beamloop.net.core_claims import CoreClaims
 from beamloop.net.corruption import note_corruption
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
@@ -73,6 +74,7 @@ class RealHost:
             _ = credentials.secrets  # A missing one is named now, and not at the first connection.
         self._threads = ThreadPoolExecutor(_THREADS, "offload")
         self._paces_of_copies: list[Pace] = []
+        self._claims = CoreClaims()
         self._complained_at = float("-inf")
 
     @cached_property
@@ -83,6 +85,12 @@ class RealHost:
 
     def core_numbers(self) -> tuple[int, ...]:
         return tuple(sorted(os.sched_getaffinity(0)))
+
+    def claim_cores(self) -> None:
+        self._claims.claim(os.sched_getaffinity(0))
+
+    def cores_are_claimed(self) -> bool:
+        return self._claims.any_claimed(os.sched_getaffinity(0))
 
     def processor_times_s(self) -> tuple[float, float]:
         return thread_times_s()

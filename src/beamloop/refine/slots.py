@@ -4,7 +4,12 @@ The most urgent hit gets the next free slot. Slow work of another priority gives
 otherwise wait, but only once, or a hit that hangs might never reach its limit. The next time, and once a try has
 overrun badly, it steps aside: it goes on until its time limit, but no longer counts, so that hits which hang cannot
 block the worker. At most `max(slots, 8)` tries stand aside at once.
+
+While a lane on the machine claims its cores, hits only trickle, but for the first that a verdict waits for. They can
+be indexed later, and the lane's frames cannot.
 """
+
+import math
 
 from beamloop.refine.job_queue import Job, JobQueue, Key
 from beamloop.refine.protocol import MAX_VECTOR_BYTES, Priority, WorkCredit
@@ -15,6 +20,9 @@ _COST_MEMORY_HITS = 100
 _URGENT_WAIT_S = 0.2  # A shorter wait is not worth the work that would be thrown away.
 _OVERTAKEN_COSTS = 4
 _LEAST_ASIDE = 8
+TRICKLE_EVERY_S = 1.0  # Or as often as one hit takes. A worker that answered nothing would be called stuck.
+# Urgent hits may take so much processor time before they trickle too, and again after such a time without any.
+URGENT_PROCESSOR_S, URGENT_PAUSE_S = 0.25, 0.5
 _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
 
@@ -30,12 +38,20 @@ class Slots:
         self._aside: dict[Key, float] = {}
         self.cost_s = 1.0  # Until it is known, nothing is held beyond the slots.
         self._timed = 0
+        self._giving_way = False
+        self._trickled_at = self._urgent_at = -math.inf
+        self._processor_s = self._urgent_until_s = 0.0
+
+    def note_machine(self, processor_s: float, *, is_claimed: bool) -> None:
+        """`processor_s` is what the whole worker has used so far."""
+        if not self._giving_way:
+            self._urgent_until_s += processor_s - self._processor_s
+        self._giving_way, self._processor_s = is_claimed, processor_s
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
         spare = min(int(self._count * (round_trip_s + _SPARE_S) / self.cost_s), _MAX_SPARE_HITS)
-        return WorkCredit(
-            self._count, self.cost_s, self._count + len(self._aside) + spare, MAX_VECTOR_BYTES, now
-        )
+        hits = self._count + len(self._aside) + spare * (not self._giving_way)
+        return WorkCredit(self._count, self.cost_s, hits, MAX_VECTOR_BYTES, now)
 
     def take_back(self, start_s: float = 0.0) -> list[Key]:
         """The tries to stop, newest first since they lose least. Their hits wait again.
@@ -70,7 +86,7 @@ class Slots:
             del self._running[key]
             self._aside[key] = began
         started = []
-        while len(self._running) < self._count and (job := self._backlog.start_next()):
+        while len(self._running) < self._count and (job := self._start_next(now)):
             self._running[job.key] = job, now
             started.append(job)
         return started
@@ -86,6 +102,17 @@ class Slots:
         held_s = now - self._vacate(key)
         if held_s > _OVERTAKEN_COSTS * self.cost_s:
             self._learn(held_s, memory=self._count)
+
+    def _start_next(self, now: float) -> Job | None:
+        if is_urgent := bool(self._backlog.waiting[Priority.URGENT]):
+            if now > self._urgent_at + URGENT_PAUSE_S:
+                self._urgent_until_s = self._processor_s + URGENT_PROCESSOR_S
+            self._urgent_at = now
+        if self._giving_way and not (is_urgent and self._processor_s < self._urgent_until_s):
+            if now < self._trickled_at + max(TRICKLE_EVERY_S, self.cost_s):
+                return None
+            self._trickled_at = now
+        return self._backlog.start_next()
 
     def _vacate(self, key: Key) -> float:
         return self._aside.pop(key) if key in self._aside else self._running.pop(key)[1]

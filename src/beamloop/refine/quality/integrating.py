@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 # A hit that takes this much processor time ends the child. Time on the clock says nothing on a full machine.
 HIT_LIMIT_S = 10.0
 SLOTS_A_CHILD, MAX_CHILDREN = 4, 4  # Each child has a session with each broker.
+GIVING_WAY_S = 2.0  # Before each job, while a lane on this machine claims its cores.
 _TRIES_ALONE = 2  # A child may also die of causes that the hit has no part in.
 
 
@@ -61,6 +62,8 @@ async def _take_hits(host: Host, broker: str, archive: PixelReader, child: Backg
         while True:
             job = expect(await receive_within(connection, 3 * IDLE_JOB_EVERY_S), IntegrateHits)
             layout = job.layout or layout
+            if job.stored and host.cores_are_claimed():
+                await asyncio.sleep(GIVING_WAY_S)
             reply, parts = await _do(job, layout, archive, child) if layout else (IntegratedHits(), [])
             connection.send(reply, msgspec.msgpack.encode(parts))
 

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.net.calls import running_background
+from beamloop.net.core_claims import CLAIM_LASTS_S
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, EarlierFolders, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S
@@ -44,9 +45,17 @@ class VirtualHost:
         self.connections: dict[VirtualConnection, None] = {}
         self._world = world
         self._clock_offset_s = self.random.uniform(0, 1000)
+        self._claimed_until = -1.0
 
     def core_numbers(self) -> tuple[int, ...]:
         return tuple(range(self.cores))
+
+    def claim_cores(self) -> None:
+        """Each virtual host is a machine of its own, so only it sees its claim."""
+        self._claimed_until = self._world.now() + CLAIM_LASTS_S
+
+    def cores_are_claimed(self) -> bool:
+        return self._world.now() < self._claimed_until
 
     def processor_times_s(self) -> tuple[float, float]:
         return 0.0, 0.0
