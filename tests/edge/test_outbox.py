@@ -123,11 +123,17 @@ def test_a_record_holds_the_reducer_back_only_while_it_may_be_sent(waited_s, red
 
 
 @pytest.mark.parametrize(
-    ("short_node", "troubled", "share_in_use", "reduces"),
-    [(0, False, 0.75, False), (0, False, 0.5, True), (1, False, 1.0, True), (0, True, 1.0, True)],
+    ("short_node", "troubled", "share_in_use", "now", "reduces"),
+    [
+        (0, False, 0.75, 0.4, False),
+        (0, False, 0.75, 0.1, True),  # The record is not late yet.
+        (0, False, 0.5, 0.4, True),
+        (1, False, 1.0, 0.4, True),
+        (0, True, 1.0, 0.4, True),
+    ],
 )
 def test_only_the_node_that_takes_the_records_holds_the_reducer_back_and_only_half_of_it(
-    short_node, troubled, share_in_use, reduces
+    short_node, troubled, share_in_use, now, reduces
 ):
     outbox, home, block = with_one_channel()
     outbox.channels.append(Channel(1, troubled=False))
@@ -137,5 +143,15 @@ def test_only_the_node_that_takes_the_records_holds_the_reducer_back_and_only_ha
     for channel in outbox.channels:
         channel.same_machine = True
         shortage = Shortage.PROCESSORS if channel.node == short_node else Shortage.NETWORK
-        outbox.hear(channel, Credit(shortage=shortage), 0.1)
-    assert bool(outbox.take_to_reduce(0.1, share_in_use)) == reduces
+        outbox.hear(channel, Credit(shortage=shortage), now)
+    assert bool(outbox.take_to_reduce(now, share_in_use)) == reduces
+
+
+def test_a_node_whose_disk_has_just_been_the_limit_does_not_hold_the_reducer_back():
+    outbox, home, block = with_one_channel()
+    outbox.held.add_record(block, Packed(None, [memoryview(b"record")]), 0.0)
+    outbox.held.add(Block(1, 1, info_for(1, 1), None, 0, 0.1))
+    outbox.reducing, home.same_machine = True, True
+    outbox.hear(home, Credit(shortage=Shortage.DISK), 0.3)
+    outbox.hear(home, Credit(shortage=Shortage.PROCESSORS), 0.4)
+    assert outbox.take_to_reduce(0.4, 1.0)

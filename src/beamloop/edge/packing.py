@@ -29,6 +29,7 @@ from beamloop.model.records import (
     ROW,
     Kind,
     Records,
+    RowFlag,
     Table,
     reduction_version,
     set_sent_tags,
@@ -116,6 +117,16 @@ def pack_records(ticket: int, digest: int, pieces: Sequence[Records]) -> Packed:
 def rows_alone(record: Packed) -> Packed:
     """What `pack_records` gave, without its pixels."""
     return Packed(record.message, record.payload[:1])
+
+
+def has_pixels(record: Packed) -> bool:
+    return len(record.payload) > 1
+
+
+def hits_in(record: Packed) -> npt.NDArray[np.bool_]:
+    """Which frames are hits, in what `pack_records` gave."""
+    rows = np.frombuffer(record.payload[0], ROW, record.message.count)
+    return np.asarray(rows["flags"] & RowFlag.HIT.value != 0)
 
 
 def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes, values: bytes = b"") -> Packed:

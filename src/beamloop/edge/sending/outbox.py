@@ -5,6 +5,9 @@ healthy node that has credit for it. It is on its way to each node at most once 
 its node has stopped making progress. So slow nodes cannot cause a storm of copies, and a late answer still counts.
 
 Raw blocks wait for the lane's reducer. They go to a node if the lane has none, or if it has fallen behind.
+
+A lane that is behind while pixels wait for a disk or a network counts first: it only searches its blocks, and their rows
+go ahead. Their pixels are compressed if it finds time for them within their window.
 """
 
 import math
@@ -14,11 +17,15 @@ from itertools import chain, islice
 from operator import attrgetter
 from typing import NamedTuple
 
+import numpy as np
+import numpy.typing as npt
+
 from beamloop.edge.packing import Packed
 from beamloop.edge.protocol import Credit, Departure, Shortage
 from beamloop.edge.sending.block import Block, State
 from beamloop.edge.sending.channel import HOME, Channel
 from beamloop.edge.sending.holdings import Holdings
+from beamloop.edge.sending.send_order import LIVE_S
 from beamloop.edge.sending.suspects import Suspects
 
 FEWEST_BLOCKS = 2  # So many of each kind may be unanswered at the first choice, whatever its credit.
@@ -26,6 +33,8 @@ LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.2, 1.0  # With a node that answers for no 
 BUSY_PATIENCE_S = 5.0  # With one that is getting on as fast as its disk or network allows.
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 BEHIND_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
+COUNT_FIRST_AFTER_S = 0.2  # The same, for a lane to count first.
+SHORTAGE_LASTS_S = 1.0  # A node's word of one comes and goes with each late save.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
 RAW_LATELY_S = 10.0
 KEPT_SHARE = 0.5  # Of its cores, a lane always keeps so much for the rows. A node needs less than the rest.
@@ -57,7 +66,7 @@ class Outbox:
         # By node: when it last saved a block twice or handed one back, and since when it has owed second copies.
         self._saved_at = defaultdict[int, float](lambda: -math.inf)
         self._owing_since = defaultdict[int, float](lambda: -math.inf)
-        self._sent_raw_at = self._narrow_at = -math.inf
+        self._sent_raw_at = self._narrow_at = self._no_room_at = -math.inf
 
     @property
     def unsettled_blocks(self) -> int:
@@ -101,6 +110,9 @@ class Outbox:
         channel.credit, channel.heard_at = credit, now
         if credit.shortage == Shortage.NETWORK:
             self._narrow_at = now
+        is_relied_on = channel.in_use or channel.node == HOME
+        if is_relied_on and (credit.busy or credit.shortage == Shortage.ROOM):
+            self._no_room_at = now
 
     def take_to_reduce(self, now: float, share_in_use: float = 1.0) -> Block | None:
         """The block that is admitted next. Hand it back with `reduced` or `put_back`.
@@ -108,19 +120,24 @@ class Outbox:
         `share_in_use` is that of the lane's cores, with this block. Half of them are left to a node that needs them.
         """
         held = self.held
-        if not (self.reducing and held.raw) or (share_in_use > KEPT_SHARE and self._node_needs_cores(now)):
+        if not self.reducing or (share_in_use > KEPT_SHARE and self._node_needs_cores(now)):
             return None
-        held.move(block := held.raw.next(now), State.REDUCING, now)
+        if block := held.raw.next(now) if held.raw else held.next_counted(now):
+            held.move(block, State.REDUCING, now)
         return block
 
-    def spares_pixels(self, blocks: Iterable[Block], now: float) -> bool:
-        """Whether to find only their peaks, since compressing them would cost other frames and save no more pixels."""
-        held = self.held
-        # A node may soon take more again. So its pace counts only once frames are being lost whole.
-        is_in_vain = held.full_of_records or (
-            held.raw.losing(now) and self._node_lacks_room(now) and held.records.outlasts_its_window(now)
-        )
-        return is_in_vain and self.reducer_behind(now) and not any(it.was_sent for it in blocks)
+    def counts_first(self, blocks: Iterable[Block], now: float) -> bool:
+        """Whether only to search them, since others wait to be counted and more records would only wait too."""
+        raw = self.held.raw
+        is_behind = bool(raw) and now > raw.oldest.queued_at + COUNT_FIRST_AFTER_S
+        are_new = not any(it.was_sent or it.counted_hits is not None for it in blocks)
+        return is_behind and are_new and self._pixels_wait(now)
+
+    def counted(self, block: Block, hits: npt.NDArray[np.bool_], now: float) -> None:
+        """It was only searched, and had these hits."""
+        block.counted_hits = hits
+        self.held.raw.done(now)
+        self.held.move(block, State.COUNTED, now)
 
     def put_back(self, block: Block, now: float) -> None:
         if block.state == State.REDUCING:
@@ -292,14 +309,16 @@ class Outbox:
         """For how long its node has shown no progress with second copies."""
         return now - max(self._saved_at[channel.node], channel.heard_at if channel.credit.busy else -math.inf)
 
-    def _node_lacks_room(self, now: float) -> bool:
-        """Whether a node says that its disk or its network is what holds pixels back."""
-        heard = (channel.credit for channel in self.channels if channel.is_heard(now))
-        return any(credit.busy or credit.shortage == Shortage.ROOM for credit in heard)
+    def _pixels_wait(self, now: float) -> bool:
+        """Whether the disks, the network or the lane's memory have no room for the records that it has made."""
+        held = self.held
+        are_late = any(it and now > it.oldest.queued_at + LIVE_S for it in (held.records, held.kept))
+        return held.full_of_records or (are_late and now < self._no_room_at + SHORTAGE_LASTS_S)
 
     def _node_needs_cores(self, now: float) -> bool:
-        """Whether a new record waits for a node on this machine that lacks nothing but processor time."""
-        if not self.held.records.first_new(now):
+        """Whether a new record is late for a node on this machine that lacks nothing but processor time."""
+        first = self.held.records.first_new(now)
+        if not first or now < first.queued_at + LIVE_S or self._pixels_wait(now):
             return False
         best = min(self._takers(now), default=HOME)
         return any(channel.node == best and channel.lacks_our_cores(now) for channel in self.channels)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from operator import sub
 from typing import Any, NoReturn
 
 from beamloop.edge.protocol import MAX_BLOCK_BYTES
@@ -15,7 +16,8 @@ from beamloop.edge.sending.readers import Readers
 from beamloop.edge.sending.reducing import CallSharing, Reduced, reduce_blocks
 from beamloop.net.host import Host
 
-DEMAND_TIMED_EVERY_S = 0.2
+TIMED_OVER_S = 0.2  # Of the latest calls.
+WAITING_SHARE = 0.1  # Of a call. Threads that lately wait longer for a core would gain if others left it.
 
 Outcome = Reduced | Exception | None  # None: there is no reducer for the block.
 
@@ -39,7 +41,12 @@ class ReducingThreads:
         self._busy = 0
         self._last_call = 0.0, 0.0  # When it began, and when it ended.
         # The share of a call for which its thread wants a core. It wants none while a sender's function sleeps.
-        self._demand, self._demand_timed_at = 1.0, -math.inf
+        self._demand = 1.0
+        self._waiting = 0.0  # The share for which it wants one, and has none.
+
+    @property
+    def wait_for_cores(self) -> bool:
+        return self._waiting > WAITING_SHARE
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as self._tasks:
@@ -52,7 +59,7 @@ class ReducingThreads:
 
     def start_work(self) -> None:
         """Call it whenever a block may have become due."""
-        if not self._outbox.held.raw:
+        if not (self._outbox.held.raw or self._outbox.held.counted):
             return
         allowed = min(self._outbox.threads, self._outbox.cores / self._demand)
         while self._tasks and self._busy < allowed and (blocks := self._take(allowed)):
@@ -108,12 +115,10 @@ class ReducingThreads:
                 reducer = keeping(
                     reducer, in_doubt=policy.in_doubt(now) or is_due, has_room=policy.has_room(now) or is_due
                 )
-                if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(
-                    reducer, "without_pixels"
-                ):
+                if rows_only := self._outbox.counts_first(blocks, now) and hasattr(reducer, "without_pixels"):
                     reducer = reducer.without_pixels()
                 async with asyncio.timeout(HUNG_AFTER_S):
-                    outcomes = await self._readers.compute(blocks, self._call_for(now), reducer, blocks)
+                    outcomes = await self._readers.compute(blocks, self._reduce_and_time, reducer, blocks)
                 if rows_only:
                     outcomes = [
                         it._replace(rows_only=True) if isinstance(it, Reduced) else it for it in outcomes
@@ -128,16 +133,12 @@ class ReducingThreads:
         blocks.clear()
         self._on_done(done)
 
-    def _call_for(self, now: float) -> Callable[[Any, list[Block]], Sequence[Outcome]]:
-        if self._outbox.cores >= self._outbox.threads or now < self._demand_timed_at + DEMAND_TIMED_EVERY_S:
-            return reduce_blocks
-        self._demand_timed_at = now
-        return self._reduce_and_time
-
     def _reduce_and_time(self, reducer: Any, blocks: list[Block]) -> Sequence[Outcome]:
-        began_at, before_s = self._host.now(), sum(self._host.processor_times_s())
+        began_at, before_s = self._host.now(), self._host.processor_times_s()
         outcomes = reduce_blocks(reducer, blocks)
-        wanted_s, took_s = sum(self._host.processor_times_s()) - before_s, self._host.now() - began_at
-        if wanted_s > 0 and took_s > 0:
-            self._demand += 0.5 * (min(wanted_s / took_s, 1.0) - self._demand)
+        ran_s, waited_s = map(sub, self._host.processor_times_s(), before_s)
+        if ran_s > 0 and (took_s := self._host.now() - began_at) > 0:
+            weight = min(took_s / TIMED_OVER_S, 0.5)
+            self._demand += weight * (min((ran_s + waited_s) / took_s, 1.0) - self._demand)
+            self._waiting += weight * (waited_s / took_s - self._waiting)
         return outcomes
