@@ -1,7 +1,6 @@
 """Workers leave the cores of their machine to a lane that is behind, and catch up afterwards."""
 
 import asyncio
-import os
 import time
 
 import pytest
@@ -77,7 +76,7 @@ def test_a_claim_holds_for_its_cores_alone_and_ends_by_itself(clock):
 
 def test_a_lane_leaves_no_file_on_a_machine_without_workers(clock, tmp_path):
     CoreClaims().claim([0])
-    assert not os.listdir(tmp_path)
+    assert not any(tmp_path.iterdir())
 
 
 def test_nothing_is_claimed_where_the_file_cannot_be_made(clock, tmp_path):

@@ -29,8 +29,8 @@ def relief_by(
 ) -> BatchSet:
     """What this node pulls of the `lacking` batches of others: streams with `overdue` ones go to those who have none.
 
-    The owner of such a stream goes on from its oldest batch, and the other from its newest, until they meet. So when all
-    nodes are behind, as after an outage, none is idle and hardly a batch crosses the link twice.
+    The owner of such a stream goes on from its oldest batch, and the other from its newest, until they meet. So when
+    all nodes are behind, as after an outage, none is idle and hardly a batch crosses the link twice.
     """
     late = {_puller_of(stream, nodes, pullers) for stream in overdue.bounds}
     if name in late:

@@ -6,8 +6,8 @@ its node has stopped making progress. So slow nodes cannot cause a storm of copi
 
 Raw blocks wait for the lane's reducer. They go to a node if the lane has none, or if it has fallen behind.
 
-A lane that is behind while pixels wait for a disk or a network counts first: it only searches its blocks, and their rows
-go ahead. Their pixels are compressed if it finds time for them within their window.
+A lane that is behind while pixels wait for a disk or a network counts first: it only searches its blocks, and their
+rows go ahead. Their pixels are compressed if it finds time for them within their window.
 """
 
 import math
