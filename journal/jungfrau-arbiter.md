@@ -30,12 +30,26 @@ Otherwise the gateways wait for up to 3 s, or until the ring is half full. The r
 - After an acquisition of one frame, numbers that were set back seemed to run on. A later draw found that again for the first such fall, which only a new id shows.
 - The waits of short acquisitions added up, so one machine fell far behind.
 
+## Tags need more than the first number
+
+That rule takes for granted that a machine which answers has caught its frames. If its receivers lost the first, the headers are those of an acquisition that began a shot later. These were the choices:
+
+| Option | Why not |
+|---|---|
+| Tags by the detector's own number | After an acquisition of an odd length, the next would begin with the other tag, and users' patterns begin anew each time |
+| Untagged only where the numbers show a gap | The first acquisition of an experiment would keep the bug |
+| Untagged unless the numbers run on exactly | The client leaves one number out after a stop at which the modules were not level. Every stop could then cost the next acquisition's tags |
+| **Untagged unless the timestamp or the acquisition before shows the start, allowing for such a stop** | Chosen: `adapters/sls/phase.py`. One gateway uses it too |
+
+Only the last was built. A shift now takes two faults: the same loss at two starts in a row, or a loss at both the end of one acquisition and the start of the next.
+
+## Ends without a frame
+
+slsReceiver sends an end even for an acquisition of which it had no frame. A machine that was held up counts those, and passes as many runs that were too short to reach it.
+With that case back in the draws, one of 120 with stalls still failed: the machine went back to a short run that it had passed two acquisitions earlier. It no longer does.
+
 ## Limits
 
-The draws leave out the first two, and each of those is an expected failure.
-
-- If the receivers of a machine lose just an acquisition's first frame, the run begins a shot late. One machine has the same limit.
-- If numbers are set back without ids, a machine that is held up across an acquisition of fewer frames than machines can put its frames of the next into that run.
-- Frames that a dead machine had at the very end of an acquisition are not captured, since nobody saw their numbers.
+- Frames at the very start or end of an acquisition that no gateway heard of are [not captured](bugs/N3741-a-dead-machines-last-frames-are-not-captured.md).
 - With four or more edge nodes, two gateways that have no board in common make two runs.
-- A gateway of 0.7 does not use the boards. An acquisition that begins while releases are mixed becomes two runs.
+- Gateways of 0.7 [take part by their own rules](bugs/N3742-gateways-of-two-releases-split-an-acquisition.md), with those rules' faults.

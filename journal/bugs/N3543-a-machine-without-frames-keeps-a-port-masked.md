@@ -1,6 +1,6 @@
 # N3543: a machine that gets no more frames keeps a port masked
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fixes on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A gateway tells the boards of its dead ports twice a second, and only frames change those.
 
-**Fix.** None yet. Ending that machine's gateway lifts the mask. Letting the word lapse without frames was rejected on paper, since the mask would then come and go with each pause between acquisitions.
+**Fix.** A gateway forgets its dead ports once the other machines' claims have gone on for 5 s while it had no frame. A pause between acquisitions moves no claim, so it changes nothing.
 
-**Test.** `test_a_machine_that_gets_no_more_frames_keeps_no_port_masked`, an expected failure.
+**Test.** `test_a_machine_that_gets_no_more_frames_keeps_no_port_masked` was an expected failure.
 
-**Cost.** The module is not searched for peaks. Its pixels are stored.
+**Cost.** None. The mask is lifted about 15 s after that machine's last frame.

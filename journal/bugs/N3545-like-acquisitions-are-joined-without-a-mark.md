@@ -1,6 +1,6 @@
 # N3545: two like acquisitions can be joined without the mark of doubt
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fixes on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Since [N3027](N3027-acquisitions-that-were-set-back-were-refused.md), ports that come from the same end are taken to have the same acquisition. A port that has lost a whole one, with its end, looks the same.
 
-**Fix.** None yet. Without that rule, every stall of such a gateway would put sound frames in doubt, and the other acquisition would still not be captured. Let the numbers run on, or give ids.
+**Fix.** That rule is deleted, so only the ports' times can show that they have the same acquisition. Counting each port's acquisitions would spare sound frames the mark, but only if every frame waited until all backlogs had been read.
 
-**Test.** `test_a_backlog_in_which_a_port_lacks_one_of_two_like_acquisitions_joins_none_unmarked`, an expected failure.
+**Test.** `test_a_backlog_in_which_a_port_lacks_one_of_two_like_acquisitions_joins_none_unmarked` was an expected failure.
 
-**Cost.** None.
+**Cost.** With numbers that are set back without ids, a stall across a start marks sound frames as in doubt, until the acquisition has lasted longer than the stall. They are saved. Pulse ids settle the doubt.

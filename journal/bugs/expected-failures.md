@@ -96,8 +96,8 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N660](N660-limits-just-after-a-jump.md) | `verdicts/tune::the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump` |
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::a_tune_finds_a_faint_peak_without_a_ring` |
 | [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | `verdicts/tune::a_hold_does_not_chase_a_dropout_that_begins_during_a_move` |
-| [N3151](N3151-a-silent-machine-shifted-the-tags.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_shifts_no_tag` |
-| [N3152](N3152-quick-acquisitions-shared-a-run.md) | `adapters/jungfrau_shared_runs::an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next` |
+| [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_is_listed_as_missing` |
+| [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::the_last_frame_of_an_acquisition_is_listed_as_missing_though_its_machine_has_died` |
 | [N3010](N3010-near-misses-take-half-of-the-disk.md) | `edge/near_misses::near_misses_take_little_of_the_room_that_hits_may_need` |
 | [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | `ledger/lost_store::the_current_result_does_not_wait_for_the_history_though_the_log_has_no_copy_yet` |
 | [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | `ledger/old_epochs::a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop` |
@@ -107,8 +107,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly` |
 | [N1320](N1320-drift-within-a-module.md) | `science/pedestal_tracker::a_drift_in_bursts_hides_no_weak_spots` |
 | [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | `adapters/dectris_without_agents::a_forgotten_series_that_began_above_zero_lacks_no_frame` |
-| [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | `adapters/jungfrau_acquisitions::a_backlog_in_which_a_port_lacks_one_of_two_like_acquisitions_joins_none_unmarked` |
-| [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | `adapters/jungfrau_shared_runs::a_machine_that_gets_no_more_frames_keeps_no_port_masked` |
 | [N3041](N3041-conditions-that-stay.md) | `api/conditions::a_loss_that_has_been_acknowledged_asks_for_no_more_action` |
 | [N3042](N3042-noise-as-hits.md) | `api/conditions::a_threshold_that_makes_hits_of_noise_needs_attention` |
 | [N3505](N3505-no-table-once-the-gateway-has-died.md) | `shots/corrections::the_counted_frames_can_be_read_once_the_counter_has_died` |

@@ -596,10 +596,9 @@ def test_a_port_that_lost_one_of_many_like_acquisitions_is_joined_with_the_next(
     assert it.whole() == [30, 30, 0, 30, 30]
 
 
-@pytest.mark.parametrize(
-    ("loses", "pulse_id", "tag"), [(False, 0, NO_TAG), (True, 0, JOIN_IN_DOUBT), (True, 7, NO_TAG)]
-)
-def test_a_backlog_of_like_acquisitions_is_saved_and_is_in_doubt_only_after_a_loss(loses, pulse_id, tag):
+@pytest.mark.parametrize("loses", [False, True])
+@pytest.mark.parametrize(("pulse_id", "tag"), [(0, JOIN_IN_DOUBT), (7, NO_TAG)])
+def test_a_backlog_of_like_acquisitions_is_saved_and_is_in_doubt_without_pulse_ids(loses, pulse_id, tag):
     it = Bench()
     it.shots(range(30))
     it.end(*it.ports[loses:])
@@ -628,7 +627,6 @@ def test_an_acquisition_is_saved_though_only_the_ports_send_it_that_lacked_the_o
     assert it.saved() == 90
 
 
-@pytest.mark.xfail(strict=True, reason="A port that lost a whole acquisition comes from the same end.")
 def test_a_backlog_in_which_a_port_lacks_one_of_two_like_acquisitions_joins_none_unmarked():
     it = Bench()
     it.shots(range(30))

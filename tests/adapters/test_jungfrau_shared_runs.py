@@ -31,8 +31,10 @@ from beamloop.net.calls import Router
 from beamloop.sim.virtual import World
 from tests.adapters.sls import CELL_15
 from tests.adapters.test_jungfrau_stream import emptied
+from tests.adapters.turns_of_0_7 import TurnsOf07
 
 RATE_HZ, EDGES = 50, ("edge0", "edge1", "edge2")
+HABITS = "numbers run on", "set back with an id", "set back"
 FAULTS = "stall", "death", "receiver", "cut", "edge"
 
 
@@ -42,7 +44,7 @@ class Site:
     def __init__(self, seed, n_machines=None, n_ports=1):
         self.world, self.random, self.n_ports = World(seed), (random := Random(seed)), n_ports
         self.names = [f"gateway{n}" for n in range(n_machines or random.choice([2, 3]))]
-        self.habit = random.choice(["numbers run on", "set back with an id", "set back"])
+        self.habit = random.choice(HABITS)
         self.begins_anew, self.delay_s = random.random() < 0.5, random.choice([0, 0.003, 0.5])
         counters = [f"{name}:1" for name in self.names]
         self.cluster = Cluster(
@@ -58,6 +60,8 @@ class Site:
             random.choice([1, 7001]),
             0,
         )
+        self.short = set()  # The ports whose modules have stopped before the others.
+        self.old = set()  # The places of the gateways that are of release 0.7.
         self.edges_have_boards, self.is_in_first_turn = True, False
 
     async def edge(self, host):
@@ -69,16 +73,19 @@ class Site:
 
     async def gateway(self, place, host):
         ring, pipes = (
-            Ring(Layout(self.n_ports, 4, 1000, 8, 1, len(self.names))),
+            Ring(Layout(self.n_ports, 4, 1000, 8, 1, len(self.names), RATE_HZ)),
             [bytearray() for _ in range(self.n_ports)],
         )
         os.close(ring.descriptor)
-        shared, ring.clear_at[:] = SharedRuns(host, self.cluster, place, self.n_ports), math.inf
+        kind, ring.clear_at[:] = TurnsOf07 if place in self.old else SharedRuns, math.inf
+        shared = kind(host, self.cluster, place, self.n_ports) if len(self.names) > 1 else None
         coordinator = Coordinator(host, ring, [partial(emptied, pipe) for pipe in pipes], shared)
         self.machines[place] = SimpleNamespace(
             pipes=pipes, now=host.now, backlog=None, coordinator=coordinator
         )
-        shared.add_routes(router := Router())
+        router = Router()
+        if shared:
+            shared.add_routes(router)
         async with host.listen(f"{host.name}:1", router), alongside(coordinator.run()):
             while True:
                 for message in (await coordinator.answer(TakeFrames(0, []))).messages:
@@ -86,7 +93,11 @@ class Site:
                         self.frames[message.pulse_id - 1].append(message)
 
     def send(self, place, port, part=None, shot=None, published_after=math.inf):
-        if not (machine := self.machines.get(place)) or (place, port) in self.deaf:
+        if (
+            not (machine := self.machines.get(place))
+            or (place, port) in self.deaf
+            or (part and port in self.short)
+        ):
             return
         if machine.backlog is not None:
             machine.backlog.append((port, part, shot))
@@ -123,7 +134,7 @@ class Site:
         self.first_number += count * (self.habit == "numbers run on")
 
     async def suffer(self, fault, place, lasts_s):
-        name = self.names[place]
+        name = (EDGES if fault == "edge" else self.names)[place]
         if fault == "stall":
             machine = self.machines[place]
             machine.backlog, since = [], machine.now()
@@ -142,7 +153,7 @@ class Site:
         elif fault == "receiver":
             self.deaf = {(place, port) for port in range(self.n_ports)}
             await asyncio.sleep(lasts_s)
-            while self.is_in_first_turn:  # See the expected failure below.
+            while self.is_in_first_turn:  # That costs the tags: see below.
                 await asyncio.sleep(1 / RATE_HZ)
             self.deaf = set()
             self.firsts.pop(place, None)
@@ -151,9 +162,9 @@ class Site:
             await asyncio.sleep(lasts_s)
             self.world.heal()
         else:
-            self.world.power_loss(EDGES[place])
+            self.world.power_loss(name)
             await asyncio.sleep(lasts_s)
-            self.world.start(EDGES[place])
+            self.world.start(name)
 
     async def draw_faults(self, kinds):
         for _ in range(3 * bool(kinds)):
@@ -161,11 +172,10 @@ class Site:
             place = self.random.randrange(len(self.names))
             await self.suffer(self.random.choice(kinds), place, self.random.choice([0.3, 0.6, 2, 5]))
 
-    async def draw_acquisitions(self, kinds):
-        is_ambiguous = self.habit == "set back" and "stall" in kinds  # See the expected failure below.
+    async def draw_acquisitions(self):
         for _ in range(12):
             count = self.random.choice([1, 2, 3, 4, 7, 25, 61, 150])
-            await self.acquire(max(count, len(self.names) * is_ambiguous))
+            await self.acquire(count)
             await asyncio.sleep(self.random.choice([0.2, 0.2, 0.5, 2]))
 
     def play(self, story):
@@ -201,7 +211,7 @@ class Site:
 
 def drawn(seed, kinds):
     site = Site(seed)
-    return site.play(lambda: asyncio.gather(site.draw_acquisitions(kinds), site.draw_faults(kinds)))
+    return site.play(lambda: asyncio.gather(site.draw_acquisitions(), site.draw_faults(kinds)))
 
 
 @pytest.mark.parametrize("kinds", [(), *((it,) for it in FAULTS), FAULTS], ids=" ".join)
@@ -242,31 +252,95 @@ def test_machines_that_lack_different_ports_do_not_mask_the_whole_detector():
     assert dead_ports_after({(0, 0), (1, 1)}, {(0, 0)}) == [[None, None], [{0}, {0}]]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A machine without frames goes on naming the ports that it last lacked."
-)
 def test_a_machine_that_gets_no_more_frames_keeps_no_port_masked():
     silent = {(0, 0), (0, 1)}
     assert dead_ports_after({(0, 0)}, silent, silent, silent)[-1][1] == set()
 
 
-@pytest.mark.xfail(strict=True, reason="An acquisition that began a shot later has the very same headers.")
-def test_a_first_frame_that_no_receiver_caught_shifts_no_tag():
-    site = Site(0, 2)
-    site.first_number, site.delay_s, site.deaf = 7001, 0.5, {(0, 0)}
+def losing_the_first_frame(n_machines, habit, n_before):
+    site = Site(0, n_machines)
+    site.habit, site.first_number, site.begins_anew, site.delay_s = habit, 7001, True, 0.5
 
     async def story():
-        acquiring = asyncio.create_task(site.acquire(20))
+        for _ in range(n_before):
+            await site.acquire(20)
+            await asyncio.sleep(2)
+        site.deaf, acquiring = {(0, 0)}, asyncio.create_task(site.acquire(20))
         await asyncio.sleep(0.51)
         site.deaf, site.firsts = set(), {}
         await acquiring
+        for _ in range(2):
+            await asyncio.sleep(2)
+            await site.acquire(20)
 
-    site.play(story).check()
+    return site.play(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Without ids, the machine that was held up cannot tell which one it had no frame of."
-)
+@pytest.mark.parametrize("n_before", [0, 2])
+@pytest.mark.parametrize("habit", HABITS)
+@pytest.mark.parametrize("n_machines", [1, 2, 3])
+def test_a_first_frame_that_no_receiver_caught_shifts_no_tag(n_machines, habit, n_before):
+    site = losing_the_first_frame(n_machines, habit, n_before)
+    tagged = {shot: frame for shot, (frame,) in site.frames.items() if frame.tag != PHASE_UNKNOWN}
+    assert len(site.frames) == len(site.shots) - 1
+    assert all(frame.number == site.shots[shot][1] for shot, frame in tagged.items())
+    sound = {*range(1, n_before), n_before + 2, *[n_before + 1] * (habit == "numbers run on")}
+    assert {site.shots[shot][0] for shot in tagged} == sound
+
+
+@pytest.mark.parametrize("n_machines", [1, 2])
+@pytest.mark.parametrize("is_uneven", [False, True])
+def test_the_number_that_the_client_leaves_out_after_an_uneven_stop_costs_no_tag(n_machines, is_uneven):
+    site = Site(0, n_machines, n_ports=2)
+    site.habit, site.first_number, site.begins_anew, site.delay_s = "numbers run on", 1, True, 0.5
+
+    async def story():
+        acquiring = asyncio.create_task(site.acquire(21))
+        await asyncio.sleep(0.5 + 19.5 / RATE_HZ)
+        site.short = {1} if is_uneven else set()
+        await acquiring
+        site.short, site.first_number = set(), site.first_number + 1
+        await asyncio.sleep(2)
+        await site.acquire(20)
+
+    assert site.play(story).check() == (set() if is_uneven else {1})
+
+
+@pytest.mark.parametrize("n_machines", [1, 2, 3])
+@pytest.mark.parametrize("habit", HABITS)
+def test_a_restart_of_every_gateway_and_board_between_two_acquisitions_costs_no_tag(n_machines, habit):
+    site = Site(0, n_machines)
+    site.habit, site.first_number, site.delay_s = habit, 7001, 0.5
+
+    async def story():
+        await site.acquire(20)
+        await asyncio.sleep(4)
+        restarts = [site.suffer("death", place, 1) for place in range(n_machines)]
+        await asyncio.gather(*restarts, *(site.suffer("edge", place, 1) for place in range(len(EDGES))))
+        await asyncio.sleep(2)
+        await site.acquire(20)
+
+    assert site.play(story).check() == {0}
+
+
+@pytest.mark.xfail(strict=True, reason="Nobody has seen the number of a frame that no receiver caught.")
+def test_a_first_frame_that_no_receiver_caught_is_listed_as_missing():
+    losing_the_first_frame(2, "numbers run on", 1).check()
+
+
+@pytest.mark.xfail(strict=True, reason="Only the dead machine has seen the number of the last frame.")
+def test_the_last_frame_of_an_acquisition_is_listed_as_missing_though_its_machine_has_died():
+    site = Site(0, 2)
+    site.begins_anew, site.delay_s = True, 0
+
+    async def story():
+        acquiring = asyncio.create_task(site.acquire(20))
+        await asyncio.sleep(10 / RATE_HZ)
+        await asyncio.gather(site.suffer("death", 1, 2), acquiring)
+
+    assert max(frame.number for (frame,) in site.play(story).frames.values()) == 19
+
+
 def test_an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next():
     site = Site(0, 2)
     site.habit, site.first_number, site.begins_anew, site.delay_s = "set back", 1, True, 0.5
@@ -274,6 +348,19 @@ def test_an_acquisition_of_fewer_frames_than_machines_takes_no_frame_of_the_next
     async def story():
         stalling = asyncio.create_task(site.suffer("stall", 1, 5))
         for count in 1, 3:
+            await site.acquire(count)
+        await stalling
+
+    site.play(story).check()
+
+
+def test_a_machine_that_is_held_up_does_not_go_back_to_a_short_acquisition_that_it_has_passed():
+    site = Site(0, 2)
+    site.habit, site.first_number, site.begins_anew, site.delay_s = "set back", 1, True, 0.5
+
+    async def story():
+        stalling = asyncio.create_task(site.suffer("stall", 1, 5))
+        for count in 1, 4, 3:
             await site.acquire(count)
         await stalling
 
@@ -290,3 +377,36 @@ def test_numbers_that_are_set_back_after_a_single_frame_do_not_pass_for_running_
         await asyncio.gather(site.suffer("stall", 0, 2), site.acquire(7))
 
     assert 1 not in site.play(story).check()
+
+
+@pytest.mark.parametrize("old", [{0}, {1}, {0, 1}, {0, 2}, {2}], ids=str)
+@pytest.mark.parametrize("seed", range(4))
+def test_gateways_of_release_0_7_beside_new_ones_split_no_acquisition(seed, old):
+    site = Site(seed, max(2, len(old) + 1, max(old) + 1))
+    site.old, site.edges_have_boards, site.first_number = old, seed % 2, 1
+
+    async def story():
+        for count in 25, 61, 7, 150, 26:
+            await site.acquire(count)
+            await asyncio.sleep(1.2)
+
+    site.play(story).check()
+    assert len(site.frames) == len(site.shots)
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0)], ids=str)
+def test_the_gateways_are_upgraded_in_turn_within_acquisitions_and_between_them(order):
+    site = Site(0, 3)
+    site.old, site.habit, site.first_number, site.delay_s = {0, 1, 2}, "numbers run on", 1, 0
+
+    async def story():
+        for place in order:
+            acquiring = asyncio.create_task(site.acquire(200))
+            await asyncio.sleep(1)
+            site.old.remove(place)
+            await asyncio.gather(site.suffer("death", place, 1), acquiring)
+            await asyncio.sleep(1.2)
+            await site.acquire(50)
+            await asyncio.sleep(1.2)
+
+    assert not site.play(story).check()

@@ -136,9 +136,9 @@ class Cluster(Section, frozen=True):
 
     @property
     def tagging(self) -> Tagging:
-        """Where several gateways take raw frames in turn, the one that has an acquisition's first may be down."""
-        in_turn = bool(self.instrument.standby_counters and self.detector.calibration)
-        return replace(self.tags.tagging, may_lack=in_turn and self.tags.by == "frame")
+        """A JUNGFRAU's gateway, which needs both these settings, may miss the frame with which a pattern begins."""
+        may_miss = bool(self.detector.calibration) and self.detector.stream_delay_s is not None
+        return replace(self.tags.tagging, may_lack=may_miss and self.tags.by == "frame")
 
     def nodes(self, role: Role) -> list[Node]:
         return [node for node in self.node if node.role == role]

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT, usual_pulse_id
 from beamloop.adapters.files.sls_ports import LEAST_SHARE
-from beamloop.adapters.sls import troubles
+from beamloop.adapters.sls import phase, troubles
 from beamloop.adapters.sls.buffer import Frame, Free
 from beamloop.adapters.sls.dead_modules import DeadModules
 from beamloop.adapters.sls.handover import Began, Ended, Handed, RingFrame, Trouble
@@ -23,14 +23,13 @@ from beamloop.adapters.sls.joiner import Joined
 from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ports import Position, Stretch
 from beamloop.adapters.sls.ring import MASKED, NO_ROOM, Layout
-from beamloop.control.log.claims import Stamp
-from beamloop.model.records import JOIN_IN_DOUBT, Table
-from beamloop.science.jungfrau_settings import SETTING_BITS, cell_of
+from beamloop.control.log.claims import Span, Stamp
+from beamloop.model.records import JOIN_IN_DOUBT, NO_TAG, PHASE_UNKNOWN, Table
+from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import ROWS_A_PACKET
 
 _SAME_START_S = 1.0
 _MOST_RECENT = 10_000  # No batch has more acquisitions.
-_FIRST_CELL = 15  # A burst begins with it, unless storagecell_start was changed.
 
 
 class Acquisition(msgspec.Struct, frozen=True):
@@ -47,10 +46,18 @@ class Acquisition(msgspec.Struct, frozen=True):
     # Its first number, if it was joined from ports with different ids, as after the restart of a receiver.
     ids_differed_from: int | None = None
     lasted_s: float = 0.0  # The timestamp of its latest frame, when the note was made.
+    ended_unevenly: bool = False  # See `Span`.
+    has_phase: bool = (
+        True  # Otherwise earlier shots may have been missed. With several machines, their run says.
+    )
 
     @property
     def key(self) -> str:
         return f"{self.name}/{self.serial}"
+
+    @property
+    def span(self) -> Span | None:
+        return Span(self.first_number, self.last_number, self.ended_unevenly) if self.name else None
 
 
 @dataclass
@@ -59,12 +66,15 @@ class Seen:
 
     acquisition: Acquisition
     was_set_back: bool
-    is_first_shot: bool  # The timestamp of `first` leaves no time for a frame before it.
+    lead_s: float  # Before `first`: see `phase`.
+    n_passed: int  # See `Stretch`.
     first: Stamp
     published_after: float  # These two are of `first`.
     arrived_at: float
     latest: Stamp
     ended: bool = False
+    ended_unevenly: bool = False
+    before: Span | None = None
 
 
 class Acquisitions:
@@ -158,16 +168,22 @@ class Acquisitions:
     def end(self) -> Iterator[Ended]:
         """The end of the latest acquisition, once."""
         if self.latest.under_way and self._last:
-            self.latest = replace(self.latest, under_way=False, last_number=self._last[1])
+            last, parts = self._last[1], self._accepted.parts if self._accepted else []
+            unevenly = sum(located.stretch.number == last for located in parts) < self._layout.n_ports
+            self.latest = replace(self.latest, under_way=False, last_number=last, ended_unevenly=unevenly)
             if seen := self.recent.get(self.latest.key):
-                seen.ended = True
+                seen.ended, seen.ended_unevenly = True, unevenly
             yield Ended(self.latest.key)
 
     def _begin(
         self, joined: Joined, began_at: float, origin: float | None, unix_s: float, sent: tuple[float, float]
     ) -> Iterator[Handed]:
-        stretch = _earliest(joined)
+        stretch, before, has_phase = _earliest(joined), self.latest.span, True
         if self._layout.stride == 1:  # Otherwise the other machines have seen what this one has missed.
+            spans = [before] if before else []
+            has_phase = phase.is_first_shot(
+                stretch.first_number, _lead_s(joined), self._layout.rate_hz, spans
+            )
             yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
         name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
         used = self._last[1] if self._last else self.latest.last_number or self.latest.first_number
@@ -176,17 +192,26 @@ class Acquisitions:
         ) and seen.was_set_back:  # It may have had only one frame.
             used = max(used, self.latest.first_number + self._layout.stride - 1)
         self.latest = Acquisition(
-            name, serial, stretch.first_number, began_at, origin, stretch.acquisition_id, under_way=True
+            name,
+            serial,
+            stretch.first_number,
+            began_at,
+            origin,
+            stretch.acquisition_id,
+            under_way=True,
+            has_phase=has_phase,
         )
         self._last, self._last_time_s, self._lasted_s = None, 0.0, 0.0
         self.lockstep.begin()
         self._remember(joined, sent, was_set_back=stretch.first_number <= max(used, self._layout.stride))
+        self.recent[self.latest.key].before = before
         yield Began(self.latest.key)
 
     def _remember(self, joined: Joined, sent: tuple[float, float], *, was_set_back: bool) -> None:
-        stamp, cell = _stamp_of(joined), cell_of(joined.parts[0].part.det_spec3)
-        is_first_shot = cell == _FIRST_CELL and min(stamp.times_s.values()) < 0.9 / TOP_RATE_HZ
-        self.recent[self.latest.key] = Seen(self.latest, was_set_back, is_first_shot, stamp, *sent, stamp)
+        stamp, n_passed = _stamp_of(joined), min(located.stretch.n_passed for located in joined.parts)
+        self.recent[self.latest.key] = Seen(
+            self.latest, was_set_back, _lead_s(joined), n_passed, stamp, *sent, stamp
+        )
         if len(self.recent) > _MOST_RECENT:
             del self.recent[next(iter(self.recent))]
 
@@ -320,7 +345,8 @@ class Acquisitions:
     def _frame(self, position: Position, time_s: float) -> RingFrame:
         if not self._last or position > self._last:
             self._last, self._last_time_s = position, time_s
-        return RingFrame(self.latest.key, position[1] - self.latest.first_number, time_s)
+        tag = NO_TAG if self.latest.has_phase else PHASE_UNKNOWN
+        return RingFrame(self.latest.key, position[1] - self.latest.first_number, time_s, tag=tag)
 
     def _resumes(self, stretch: Stretch, began_at: float, origin: float, time_s: float) -> bool:
         """Whether a restarted gateway's first frame is of the acquisition that it knew before.
@@ -339,6 +365,10 @@ class Acquisitions:
 
 def _stamp_of(joined: Joined) -> Stamp:
     return Stamp(joined.position[1], {it.part.place: it.part.timestamp / TICKS_HZ for it in joined.parts})
+
+
+def _lead_s(joined: Joined) -> float:
+    return min(phase.lead_s(located.part) for located in joined.parts)
 
 
 def _places(joined: Joined) -> set[int]:

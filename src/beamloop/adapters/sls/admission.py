@@ -5,7 +5,8 @@ result late, so it is then limited to what the lanes reduce in `_QUEUE_S`. That 
 slow port, so such a port is relieved too.
 
 But frames also stay in the ring without being worked on, as while a knob is read back. A limit can then itself be why
-few frames get through. So it is doubled again and again, and is taken back only when that has brought no more frames.
+few frames get through. So it keeps changing between that and half as much, and is doubled beyond it only while the
+lanes give back more frames under the higher limit.
 """
 
 import math
@@ -15,7 +16,7 @@ from beamloop.adapters.sls.ring import Ring
 
 _LASTING_S, _RELIEVED_S = 1.0, 0.5
 _QUEUE_S, _AVERAGED_S = 0.3, 0.6
-_LEAST_QUEUE_FRAMES = 32
+_LEAST_QUEUE_FRAMES = 64
 _LEAST_GAIN = 1.25
 _LONGEST_STAY_S = 2.0
 
@@ -28,7 +29,7 @@ class Admission:
         self._returns = deque[tuple[float, int]]()  # When the lanes gave frames back, and how many.
         self._skipping_since, self._skipped_at = math.inf, -math.inf
         self._most, self._review_at = math.inf, -math.inf
-        self._rate_to_beat = 0.0  # Frames a second. It is 0 unless the limit has just been doubled.
+        self._rate_before, self._was_raised = 0.0, False  # Of the limit's latest change.
 
     def note_returned(self, n_frames: int, now: float) -> None:
         self._returns.append((now, n_frames))
@@ -48,15 +49,15 @@ class Admission:
         self._ring.most_lent[0] = min(self._most, self._ring.layout.n_slots)
 
     def _review(self, rate: float, now: float) -> None:
-        before, shortest = (
-            min(self._most, self._ring.layout.n_slots),
-            max(rate * _QUEUE_S, _LEAST_QUEUE_FRAMES),
-        )
+        before, usual = min(self._most, self._ring.layout.n_slots), max(rate * _QUEUE_S, _LEAST_QUEUE_FRAMES)
         if self._most == math.inf:
-            self._most, self._rate_to_beat = shortest, 0.0
-        elif rate > self._rate_to_beat:
-            self._most, self._rate_to_beat = 2 * before, _LEAST_GAIN * rate
-        else:  # It goes back further than it rose, so that it also follows a lasting fall of the rate.
-            self._most, self._rate_to_beat = max(before / 3, shortest), 0.0
+            self._most = usual
+        elif (rate / self._rate_before if self._was_raised else self._rate_before / rate) > _LEAST_GAIN:
+            self._most = 2 * before
+        elif not self._was_raised and before < _LEAST_GAIN * usual / 2:
+            self._most = usual
+        else:
+            self._most = max(before / 2, usual / 2)
+        self._rate_before, self._was_raised = rate, self._most > before
         # The new limit shows in the rate once the frames that are in the ring have left it.
         self._review_at = now + min(before / rate, _LONGEST_STAY_S) + _AVERAGED_S

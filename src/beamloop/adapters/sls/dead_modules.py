@@ -9,7 +9,7 @@ Where several machines take the frames in turn, all of them want the ports maske
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Hashable
 from contextlib import closing, suppress
 from typing import NoReturn
 
@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 _DEAD_AFTER_S, _BACK_AFTER_S = 2.0, 5.0  # Of frames. A port whose process was killed is back sooner.
 _LONGEST_STEP_S = 0.2  # Of a pause between two frames, only so much counts.
+_LONGEST_NEWS_S = 0.5  # The same between two reports on the other machines.
 _LOOK_EVERY_S, _RETRY_S, _AFTER_A_COMMAND_S = 0.25, 1.0, 5.0
 
 
@@ -34,16 +35,29 @@ class DeadModules:
         self._dead = set[int]()
         self._changing: dict[int, float] = {}  # The places that disagree with `_dead`, and since when.
         self._clock, self._frame_at = 0.0, math.inf
+        self._others: Hashable = None  # How far the other machines had come when they were last heard of.
+        self._others_at, self._left_out_s = (
+            math.inf,
+            0.0,
+        )  # For so long they have had frames, and this one none.
 
     @property
     def ports(self) -> set[int] | None:
         """None until enough frames have been seen."""
         return None if self._clock < _DEAD_AFTER_S else self._dead
 
+    def note_others(self, progress: Hashable, now: float) -> None:
+        """A machine that no longer gets its share of the frames knows nothing of the ports. A pause changes nothing."""
+        if progress != self._others:
+            self._left_out_s += min(max(now - self._others_at, 0.0), _LONGEST_NEWS_S)
+        self._others, self._others_at = progress, now
+        if self._left_out_s >= _BACK_AFTER_S:
+            self._dead, self._changing, self._clock = set(), {}, 0.0
+
     def note(self, lacking: Collection[int], now: float) -> None:
         """Take in a frame that lacks these places."""
         self._clock += min(max(now - self._frame_at, 0.0), _LONGEST_STEP_S)
-        self._frame_at = now
+        self._frame_at, self._left_out_s = now, 0.0
         self._changing = {
             place: self._changing.get(place, self._clock)
             for place in self._dead.symmetric_difference(lacking)

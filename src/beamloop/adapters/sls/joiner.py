@@ -5,7 +5,7 @@ are delayed and whenever the caller stops waiting for them. Three rules give tha
 
 1. Parts are joined only if they have the same position (see `ports`), and their ids and timestamps do not disagree.
 2. An acquisition that has no new id, and begins with the same number as the one before, has the same headers. Its
-   frames are in doubt unless the ports' times or unbroken order show that they have the same one of the two.
+   frames are in doubt unless the ports' times show that they have the same one of the two.
 3. Frames are accepted in each port's own order. Each needs more than half of the ports, or else exactly half, with one
    that has taken part in the latest acquisition, or with the next numbers or id and a start after the other half fell
    silent. So two halves that number the same shots differently cannot both be saved.
@@ -73,7 +73,7 @@ class Joiner:
         self._used_up_to = [0] * n_ports  # By place: the sequence of the last part of an accepted frame.
 
     def end(self, port: int) -> None:
-        self.ports.stretches[port].ended = True
+        self.ports.stretches[port].n_ends += 1
 
     def locate(self, port: int, part: Part, sent: Window = ANY_TIME) -> Located | None:
         """None if the part says nothing about any shot. It is too late if its position is not beyond `front`."""

@@ -4,11 +4,13 @@ No header names an acquisition, and its first frame may have gone to any machine
 unless something shows that they are not: their numbers, the order of their timestamps, their ids or their times.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from beamloop.adapters.files.sls_numbering import TICK_DRIFT
+from beamloop.adapters.sls import phase
 from beamloop.adapters.sls.header import TOP_RATE_HZ
 from beamloop.control.log.claims import Claim, SharedRun, Stamp
 
@@ -27,7 +29,7 @@ class Matching:
     stride: int
     rate_hz: float
 
-    def run_of(self, own: Claim, claims: Iterable[Claim]) -> SharedRun | None:
+    def run_of(self, own: Claim, claims: Sequence[Claim]) -> SharedRun | None:
         """The one that has been proposed for this acquisition, if any."""
         fitting = self._fitting_runs(own, claims)
 
@@ -46,19 +48,25 @@ class Matching:
             default=None,
         )
 
-    def needs_next_frame(self, own: Claim, claims: Iterable[Claim]) -> bool:
+    def needs_next_frame(self, own: Claim, claims: Sequence[Claim]) -> bool:
         """Whether a run fits that was over at once, so that only more of this acquisition can tell the two apart."""
         runs = self._fitting_runs(own, claims).values()
         is_open = not own.ended and own.latest.number == own.first.number
         return is_open and any(_is_one_frame(it) for members in runs for it in members)
 
-    def new_run(self, own: Claim, claims: Sequence[Claim], *, is_first_shot: bool) -> SharedRun:
-        """It begins with the lowest number that the acquisition can have had, so every machine's frames have room."""
+    def new_run(
+        self, own: Claim, claims: Sequence[Claim], other_firsts: Collection[int] = (), least_serial: int = 0
+    ) -> SharedRun:
+        """It begins with the lowest number that the acquisition can have had, so every machine's frames have room.
+
+        The last two arguments are what machines without claims have told: see `old_gateways`.
+        """
         fellows = [own, *(it for it in claims if it.run is None and self.fit(own, it))]
-        firsts = {it.first_number for it in fellows}
+        firsts = {it.first_number for it in fellows}.union(other_firsts)
         runs = [(it.run, it) for it in claims if it.run and it.key != own.key]
         serial = max((run.serial for run, _ in runs), default=0)
         lowest = first_number = min(firsts)
+        lead_s = min((it.lead_s for it in fellows if it.first_number == lowest), default=math.inf)
         # Modules count from 1, and numbers that run on are not used again.
         before = [it for run, it in runs if run.serial == serial]
         run_on = not any(it.was_set_back for it in (*fellows, *before))
@@ -69,7 +77,7 @@ class Matching:
         ) or any(it.latest.number > it.first_number for it in before)
         used = {0, *(it.latest.number for it in before if run_on)}
         # A machine that had had the frame before would have begun with that, and not a turn later.
-        while first_number > lowest - self.stride + 1 and not (is_first_shot and lowest == own.first_number):
+        while first_number > lowest - self.stride + 1 and not phase.leaves_no_time(lead_s, TOP_RATE_HZ):
             if first_number - 1 in used or first_number - 1 + self.stride in firsts:
                 break
             first_number -= 1
@@ -79,10 +87,15 @@ class Matching:
         ):
             serial = max((run.serial for run, it in runs if it.place == own.place), default=serial) + 1
         else:
-            serial += _SERIAL_STEP
-        return SharedRun(
-            f"{own.key.rpartition('/')[0]}/{serial}", serial, first_number, first_number == lowest
-        )
+            serial = max(serial, least_serial) + _SERIAL_STEP
+        places = {it.place for it in before}
+        spans = [it.span for it in before] + [
+            it.before for it in fellows if it.before and it.place not in places
+        ]
+        # Release 0.7 does not tell where its acquisitions end, and tags its own frames in any case.
+        has_phase = bool(other_firsts) or phase.is_first_shot(lowest, lead_s, self.rate_hz, spans)
+        key = f"{own.key.rpartition('/')[0]}/{serial}"
+        return SharedRun(key, serial, first_number, first_number == lowest, has_phase)
 
     def fit(self, one: Claim, other: Claim) -> bool:
         """Whether they can be of one acquisition."""
@@ -115,12 +128,37 @@ class Matching:
         """Whether the other machine must have lost its last frames, if both are of one acquisition."""
         return other.ended and one.latest.number >= other.latest.number + self.stride
 
-    def _fitting_runs(self, own: Claim, claims: Iterable[Claim]) -> dict[SharedRun, list[Claim]]:
+    def _fitting_runs(self, own: Claim, claims: Sequence[Claim]) -> dict[SharedRun, list[Claim]]:
         runs = defaultdict[SharedRun, list[Claim]](list)
         for claim in claims:
             if claim.run and claim.run.first_number <= own.first_number:
                 runs[claim.run].append(claim)
-        return {run: members for run, members in runs.items() if all(self.fit(own, it) for it in members)}
+        passed = self._passed_runs(own, claims)
+        return {
+            run: members
+            for run, members in runs.items()
+            if run not in passed and all(self.fit(own, it) for it in members)
+        }
+
+    def _passed_runs(self, own: Claim, claims: Sequence[Claim]) -> set[SharedRun]:
+        """Those that ended before this machine's turn had come. Its receivers have sent only their ends.
+
+        An end can be sent twice. So a run is passed only if a later claim fits as well.
+        """
+        others = [it for it in claims if it.key != own.key]
+        taken = max((it.run.serial for it in others if it.run and it.place == own.place), default=0)
+        runs = sorted({it.run for it in others if it.run}, key=lambda it: it.serial)
+        n_earlier = sum(run.serial <= taken for run in runs)
+        passed = set[SharedRun]()
+        for run in runs[: n_earlier + own.n_passed]:
+            members = [it for it in others if it.run == run]
+            if all(map(_is_one_frame, members)) and any(
+                it.place == member.place and it.arrived_at > member.arrived_at and self.fit(own, it)
+                for it in others
+                for member in members
+            ):
+                passed.add(run)
+        return passed
 
 
 def _elapsed_s(early: Stamp, late: Stamp) -> float:

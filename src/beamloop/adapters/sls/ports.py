@@ -3,8 +3,8 @@
 A frame number names one shot only until somebody sets the numbers back, or a module restarts. Each such fall begins a
 new round, and a part's position is its round and its frame number. While the numbers run on, all ports stay in round 0.
 
-Acquisitions that are set back to the same number without a new id have the very same headers. Only their order and
-their times then show which parts belong together.
+Acquisitions that are set back to the same number without a new id have the very same headers. Only their times
+then show which parts belong together.
 """
 
 import math
@@ -45,15 +45,17 @@ class Stretch:
     jumped: bool = False  # Its first number is beyond the one that was due.
     lacks_ids: bool = False  # Some acquisition of this port has come without an id of its own.
     mismatched: bool = False  # Its timestamps have shown that its numbers mean other shots.
-    ended: bool = False
-    follows: tuple[int, int, int] | None = (
-        None  # The round and numbers of the one before, if nothing between was lost.
-    )
+    n_ends: int = 0  # Its own, and those of later acquisitions of which the port had no frame.
+    n_passed: int = 0  # So many such acquisitions came just before it.
     step: float = math.inf  # The least between two of its numbers.
     origin: Window = ANY_TIME  # When a frame with timestamp 0 would have been sent.
     lasted_s: float = 0.0  # Its latest timestamp.
     heard_at: float = math.inf  # When its latest part arrived.
     apart_s: float = math.inf  # From its origin to the nearest of the port's others.
+
+    @property
+    def ended(self) -> bool:
+        return self.n_ends > 0
 
     @property
     def position(self) -> Position:
@@ -81,13 +83,8 @@ class Stretch:
         )
 
     def is_surely_with(self, other: "Stretch") -> bool:
-        """Whether two that agree are one acquisition, and not twins."""
-        if self is other or not (self.has_twin or other.has_twin) or self.began_with(other):
-            return True
-        overlap = (
-            max(self.origin[0], other.origin[0]) <= min(self.origin[1], other.origin[1]) + _LEAST_PAUSE_S
-        )
-        return overlap and self.follows is not None and self.follows == other.follows
+        """Whether two that agree are one acquisition, and not twins. Either port may have lost a whole one."""
+        return self is other or not (self.has_twin or other.has_twin) or self.began_with(other)
 
     def was_set_like(self, other: "Stretch") -> bool:
         """Whether the two are one acquisition, whatever their rounds, because somebody gave them the same start.
@@ -152,9 +149,7 @@ class Ports:
     def _begin(self, port: int, part: Part, origin: Window) -> Stretch:
         before, used = self.stretches[port], self._used[port]
         stretch = Stretch(part.place, part.acquisition_id, before.round, part.first_number)
-        stretch.origin = origin
-        if before.ended and not part.frame_index:
-            stretch.follows = before.round, before.first_number, before.number
+        stretch.origin, stretch.n_passed = origin, max(before.n_ends - (before.number >= 0), 0)
         if before.origin[1] < math.inf:
             stretch.apart_s = origin[1] - before.origin[1]
             before.apart_s = min(before.apart_s, stretch.apart_s)

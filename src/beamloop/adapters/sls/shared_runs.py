@@ -11,7 +11,7 @@ says that its frames' place in the pattern of tags is not known.
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import NoReturn
 
@@ -24,6 +24,7 @@ from beamloop.adapters.sls import troubles
 from beamloop.adapters.sls.acquisitions import Acquisitions, Seen
 from beamloop.adapters.sls.handover import Began, Ended, Handed, RingFrame, Trouble
 from beamloop.adapters.sls.matching import LATEST_S, Matching
+from beamloop.adapters.sls.old_gateways import OldGateways, SameAcquisition
 from beamloop.adapters.sls.shared_lockstep import AskFlashes, SharedLockstep
 from beamloop.config.cluster import Cluster
 from beamloop.control.log.claims import Boards, Claim, ClaimBoard, Heard, SharedRun, TellClaims
@@ -48,8 +49,8 @@ class SharedRuns:
         self._host, self._place, self._delay_s = host, place, cluster.detector.stream_delay_s or 0.0
         self._matching = Matching(len(counters), cluster.detector.rate_hz)
         self._board, self._boards = ClaimBoard(host), Boards(host, cluster.nodes("edge"), counters)
-        others = [Caller(host, address) for other, address in enumerate(counters) if other != place]
-        self._n_ports, self.lockstep = n_ports, SharedLockstep(n_ports, others)
+        others = {other: Caller(host, address) for other, address in enumerate(counters) if other != place}
+        self._n_ports, self.lockstep = n_ports, SharedLockstep(n_ports, others.values())
         self.dead_ports: set[int] | None = None  # On any machine. None if the mask is to stay as it is.
         self.waiting = deque[Handed]()
         self._notes = Notes(host)
@@ -57,6 +58,7 @@ class SharedRuns:
             self._notes.read(_RUN_FILE, dict[str, SharedRun]) or {}
         )  # The latest from before a restart.
         self._settled: dict[str, Claim] = {}  # By this gateway's own key, oldest first.
+        self._old = OldGateways(host, others, place, self._settled)
         self._life = host.random.getrandbits(
             32
         )  # The boards judge anew what a restarted gateway takes for the same.
@@ -64,6 +66,7 @@ class SharedRuns:
 
     def add_routes(self, router: Router) -> None:
         self._board.add_routes(router)
+        self._old.add_routes(router)
         router.call(AskFlashes, lambda asked, _: self.lockstep.answer(asked))
 
     def add(self, messages: list[Handed]) -> None:
@@ -86,6 +89,7 @@ class SharedRuns:
 
     async def run(self, acquisitions: Acquisitions, is_pressed: Callable[[], bool]) -> NoReturn:
         """`is_pressed` says whether the ring is too full to wait for a silent machine."""
+        self._old.recent = acquisitions.recent
         with closing(self._boards):
             async with alongside(self.lockstep.run()):
                 while True:
@@ -109,6 +113,10 @@ class SharedRuns:
         )
         with suppress(Unreachable):
             heard = await self._tell(told)
+            acquisitions.dead_modules.note_others(
+                frozenset((it.key, it.latest.number) for it in heard.claims if it.place != self._place),
+                self._host.now(),
+            )
             # Machines that lack different ports must not mask the whole detector between them.
             is_enough_left = len(heard.dead_ports) <= (1 - LEAST_SHARE) * self._n_ports
             self.dead_ports = heard.dead_ports if dead is not None and is_enough_left else None
@@ -119,13 +127,16 @@ class SharedRuns:
             with suppress(Unreachable):
                 own, previous = self._claim(key, recent[key]), self._previous(recent)
                 origin = own.arrived_at - own.doubt_s - max(own.first.times_s.values())
+                if own.n_passed and previous:  # The runs that it has passed began after its last one.
+                    origin = min(origin, previous[0].arrived_at - previous[0].doubt_s)
                 within_s = 1.01 * (self._host.now() - origin) + LATEST_S
                 heard = await self._tell(TellClaims([*previous, own], ballot, within_s))
+                old = await self._old.ask(self._boards.old_gateways, recent[key])
                 own = self._claim(key, recent[key])
                 # The waits of acquisitions that follow each other quickly do not add up.
                 waited_s = self._host.now() - max(own.arrived_at, began_at + _AWAIT_DEAD_S - _AWAIT_SILENT_S)
                 waited_s = _AWAIT_SILENT_S if is_pressed() else waited_s
-                if not (run := self._choice(own, heard.claims, recent[key], waited_s)):
+                if not (run := self._choice(own, heard.claims, old, recent[key], waited_s)):
                     ballot = 0
                 elif not ballot:  # It chooses again, from what the boards answer when they promise.
                     ballot = (
@@ -140,9 +151,12 @@ class SharedRuns:
             await asyncio.sleep(self._host.random.uniform(0, 2 * _ASK_EVERY_S))
         await self._notes.write({_RUN_FILE: {key: own.run}})
         self._settled[key] = own
-        self._settled = {own_key: claim for own_key, claim in self._settled.items() if own_key in recent}
+        for forgotten in self._settled.keys() - recent.keys():
+            del self._settled[forgotten]
 
-    def _choice(self, own: Claim, claims: list[Claim], seen: Seen, waited_s: float) -> SharedRun | None:
+    def _choice(
+        self, own: Claim, claims: list[Claim], old: Sequence[SameAcquisition], seen: Seen, waited_s: float
+    ) -> SharedRun | None:
         """None if it is better to wait."""
         if waited_s < _AWAIT_DEAD_S and self._matching.needs_next_frame(own, claims):
             return None
@@ -150,14 +164,18 @@ class SharedRuns:
             return run
         if (run := self._noted.get(seen.acquisition.key)) and all(it.run != run for it in claims):
             return run  # The boards have restarted too.
-        run = self._matching.new_run(own, claims, is_first_shot=seen.is_first_shot)
+        firsts = [it.first_number for it in old if it.first_number is not None]
+        run = self._matching.new_run(own, claims, firsts, max((it.highest_serial for it in old), default=0))
+        if theirs := next((it.run for it in old if it.run and it.run.first_number <= own.first_number), None):
+            is_same = theirs.first_number == run.first_number
+            return replace(theirs, is_exact=is_same and run.is_exact, has_phase=run.has_phase)
+        if min(firsts, default=own.first_number) < own.first_number and waited_s < _AWAIT_SILENT_S:
+            return None  # That gateway is about to name the run.
         latest = max((it.run for it in claims if it.run), key=lambda it: it.serial, default=None)
         n_present = len({it.place for it in claims if it.run in (None, latest)})
-        patience_s = (
-            _AWAIT_DEAD_S
-            if latest and not latest.is_exact and n_present < self._matching.stride
-            else _AWAIT_SILENT_S
-        )
+        is_one_dead = latest and not latest.is_exact and n_present < self._matching.stride
+        # A gateway of release 0.7 would not wait as long for this one.
+        patience_s = _AWAIT_DEAD_S if is_one_dead or firsts else _AWAIT_SILENT_S
         return run if run.is_exact or waited_s >= patience_s else None
 
     async def _tell(self, told: TellClaims) -> Heard:
@@ -184,6 +202,10 @@ class SharedRuns:
             seen.arrived_at,
             seen.arrived_at - seen.published_after + self._delay_s,
             seen.ended,
+            lead_s=seen.lead_s,
+            ended_unevenly=seen.ended_unevenly,
+            before=seen.before,
+            n_passed=seen.n_passed,
         )
 
 
@@ -193,5 +215,6 @@ def _in_run(message: Began | Ended | RingFrame, claim: Claim, run: SharedRun) ->
     frame = replace(message, key=run.key, number=message.number + claim.first_number - run.first_number)
     if not run.is_exact:
         frame.warnings += (troubles.START_UNKNOWN,)
-        frame.tag = PHASE_UNKNOWN if frame.tag == NO_TAG else frame.tag
+    if not (run.is_exact and run.has_phase) and frame.tag == NO_TAG:
+        frame.tag = PHASE_UNKNOWN
     return frame

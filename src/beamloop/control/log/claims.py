@@ -8,6 +8,7 @@ memory, since a claim matters only while frames of its acquisition are on their 
 """
 
 import asyncio
+import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -36,6 +37,7 @@ class SharedRun(msgspec.Struct, frozen=True):
     serial: int
     first_number: int
     is_exact: bool = True  # Otherwise the acquisition may have begun some numbers later.
+    has_phase: bool = True  # Otherwise it may have begun with shots that no machine caught.
 
 
 class Stamp(msgspec.Struct, frozen=True, array_like=True):
@@ -43,6 +45,14 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True):
 
     number: int
     times_s: dict[int, float]  # Its timestamps, by port.
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """The numbers that one machine had of an acquisition."""
+
+    first_number: int
+    last_number: int | None  # None unless its end was seen.
+    ended_unevenly: bool  # Its ports stopped at different numbers. The client then leaves one number out.
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -61,9 +71,17 @@ class Claim(msgspec.Struct, frozen=True):
     ended: bool = False
     run: SharedRun | None = None
     ballot: int = 0  # Under which `run` was proposed.
+    lead_s: float = math.inf  # These three are for `adapters.sls.phase`.
+    ended_unevenly: bool = False
+    before: Span | None = None  # The machine knows that after a restart too.
+    n_passed: int = 0  # So many acquisitions ended just before it, and brought this machine no frame.
 
     def shifted(self, by_s: float, more_doubt_s: float = 0.0) -> "Claim":
         return replace(self, arrived_at=self.arrived_at + by_s, doubt_s=self.doubt_s + more_doubt_s)
+
+    @property
+    def span(self) -> Span:
+        return Span(self.first_number, self.latest.number if self.ended else None, self.ended_unevenly)
 
     @property
     def progress(self) -> tuple[int, int, bool]:
@@ -139,8 +157,13 @@ class Boards:
         self._host = host
         self._edges = ByNode(host.membership.members, edges, lambda node: Caller(host, node.address))
         self._gateways = [Caller(host, address) for address in gateways]
-        self._silent = set[Caller]()
+        self._silent, self._boardless = set[Caller](), set[Caller]()
         self._calls: dict[asyncio.Task[None], None] = {}
+
+    @property
+    def old_gateways(self) -> list[int]:
+        """The places of those that kept no board when they last answered."""
+        return [place for place, caller in enumerate(self._gateways) if caller in self._boardless]
 
     def close(self) -> None:
         for call in self._calls:
@@ -160,10 +183,12 @@ class Boards:
             except (Unreachable, Refused) as error:
                 if UNKNOWN_REQUEST in str(error):  # Release 0.7 keeps no board, so the gateways' must do.
                     answers[caller] = None
+                    self._boardless.add(caller)
                 return
             now = self._host.now()
             answers[caller] = replace(kept, claims=[it.shifted(now, now - asked_at) for it in kept.claims])
             self._silent.discard(caller)
+            self._boardless.discard(caller)
 
         edges = list(self._edges.values())
         calls = {caller: asyncio.create_task(ask(caller)) for caller in (*edges, *self._gateways)}
