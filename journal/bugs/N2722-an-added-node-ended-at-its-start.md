@@ -1,6 +1,6 @@
 # N2722: an added edge node ended at its start, with a misleading message
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 3
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read from the code, and not reproduced. A node that is in no cluster file asks the running nodes for the members only once. If none that answers knows of it yet, it is taken for a mistyped name.
 
-**Fix.** None. Start the node again.
+**Fix.** It asks for up to 30 s, as long as some edge node is silent and no other knows the name. It says at once what it waits for, and in the end names the silent nodes.
 
-**Test.** That plan.
+**Test.** `test_an_added_node_waits_for_the_silent_nodes_that_know_of_it`, in virtual time. The audit's plan was not run again.
+
+**Cost.** A mistyped name is refused only after 30 s while an edge node is down.

@@ -1,6 +1,6 @@
 # N3505: no table or map of the newest epoch once the gateway has died
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 2
 
@@ -10,8 +10,9 @@
 
 **Cause.** The last frames were saved after the counter's last reading, so they have no epoch. `await_epochs` gives them up only after a fresh reading.
 
-**Fix.** None was tried. Simply answering would bring N3124 back while a counter is down under beam. Tables and maps need a way to say that frames without an epoch are left out.
+**Fix.** If an agent is at work but its watermark does not reach the newest saved frame in 3 s, the answer is given and says that it leaves frames out: `lacks_newest`, a sentence in a map's `coverage`, and a warning in Python.
+That also marks the answers behind slow readbacks, which were partial and did not say so. Without an agent it is still refused, since waiting then helps.
 
-**Test.** `test_the_counted_frames_can_be_read_once_the_counter_has_died`, an expected failure.
+**Test.** `test_the_counted_frames_can_be_read_once_the_counter_has_died` was an expected failure. `tests/shots/test_client_tables.py` checks the warning.
 
-**Cost.** None.
+**Cost.** Each such question takes 3 s. A client of 0.7.0 ignores the mark on a table.

@@ -1,6 +1,6 @@
 # N3544: a source's forgotten run lists frames that were never taken
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested the fixes on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The agent begins a gateway's forgotten series at frame 0. Since [N3155](N3155-restarted-source-swapped-the-tags.md), a source's may begin higher.
 
-**Fix.** None yet. The register of runs would have to keep the first frame.
+**Fix.** The register of runs keeps a series' first frame beside the time of its entry, and a forgotten series begins there.
 
-**Test.** `test_a_forgotten_series_that_began_above_zero_lacks_no_frame`, an expected failure.
+**Test.** `test_a_forgotten_series_that_began_above_zero_lacks_no_frame` was an expected failure.
 
-**Cost.** Fewer frames than the pattern is long are wrongly listed as missing. Tags are right.
+**Cost.** None. Edge nodes of 0.7.0 do not keep the number.

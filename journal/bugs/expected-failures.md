@@ -55,7 +55,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N637](N637-a-running-ratio-can-fall.md) | `ledger/running_coverage::the_included_share_of_an_open_epoch_never_falls` |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::an_experiment_under_a_nodes_earlier_name_is_repaired` |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::a_data_folder_that_nothing_has_noted_is_found_further_away` |
-| [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | `members/earlier_repair::a_dead_node_leaves_an_earlier_experiment_though_the_others_have_restarted` |
 | [N605](N605-nodes-wrongly-said-to-be-off.md) | `members/refusals::nodes_that_are_wrongly_said_to_be_off_acknowledge_nothing` |
 | [N711](N711-local-users-on-loopback.md) | `net/ranks::without_credentials_nobody_unknown_is_admitted` |
 | [N710](N710-connections-within-a-site-are-not-encrypted.md) | `net/ranks::a_connection_within_a_site_is_encrypted` |
@@ -106,10 +105,8 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | `verdicts/changes_behind_dips::most_twofold_changes_behind_a_sharp_upset_are_called` |
 | [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly` |
 | [N1320](N1320-drift-within-a-module.md) | `science/pedestal_tracker::a_drift_in_bursts_hides_no_weak_spots` |
-| [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | `adapters/dectris_without_agents::a_forgotten_series_that_began_above_zero_lacks_no_frame` |
 | [N3041](N3041-conditions-that-stay.md) | `api/conditions::a_loss_that_has_been_acknowledged_asks_for_no_more_action` |
 | [N3042](N3042-noise-as-hits.md) | `api/conditions::a_threshold_that_makes_hits_of_noise_needs_attention` |
-| [N3505](N3505-no-table-once-the-gateway-has-died.md) | `shots/corrections::the_counted_frames_can_be_read_once_the_counter_has_died` |
 | [N3211](N3211-the-demo-cannot-show-jet-off.md) | `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` |
 | [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | `verdicts/waits_of_earlier_moves::a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset` |
 | [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::faulty_pixels_below_zero_lift_no_others` |

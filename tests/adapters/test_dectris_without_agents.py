@@ -336,7 +336,6 @@ def test_a_forgotten_series_of_a_gateway_is_counted_from_its_first_image():
     beamline.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Only the gateway knew that the series began above frame 0.")
 def test_a_forgotten_series_that_began_above_zero_lacks_no_frame(monkeypatch):
     beamline, sighting = Marked(), Receiver._sighting
 

@@ -166,6 +166,10 @@ async def run_in(folder):
         ("rm -r edge0 && mv backup edge0", True),
         ("cp -a backup/. edge0", True),
         ("rm edge0/origin", None),
+        ("cp -al edge0 links", False),
+        ("chmod -R g+w edge0", False),
+        ("cp -al edge0 links && rm -r edge0 && mv links edge0", True),
+        ("cp -al edge0 links && rm -r edge0/* && mv links/* edge0", True),
     ],
 )
 def test_a_real_folder_is_told_from_its_copy(tmp_path, command, is_copy):

@@ -17,8 +17,9 @@ from beamloop.control.log.watermarks import WatermarkQuorum
 from beamloop.control.members.client import begin, discover, finish
 from beamloop.control.members.membership_driver import MembershipDriver
 from beamloop.control.members.protocol import AddNode, RetireNode, hear_members
+from beamloop.deploy.members import members_once_known
 from beamloop.edge import node as edge
-from beamloop.errors import Refused
+from beamloop.errors import Refused, Unreachable
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
 from beamloop.model.epochs import Watermark
@@ -311,3 +312,25 @@ def test_a_repeated_retire_still_names_the_earlier_experiments_on_that_disk(name
 
     begun = site.world.run(story())
     assert (begun.entry.stage, begun.earlier_experiments) == (Stage.RETIRED, ("last-team",))
+
+
+def test_an_added_node_waits_for_the_silent_nodes_that_know_of_it():
+    site, said = ChangingSite(edges=2), []
+
+    def asking(name):
+        return members_once_known(site.world.host(f"{name}'s machine"), site.cluster, name, said.append)
+
+    async def story():
+        await site.start()
+        await site.add("edge2")
+        assert not (await asking("mistyped")).entry("mistyped") and not said
+        for name in "edge0", "edge1":
+            site.world.kill(name)
+        with pytest.raises(Unreachable, match="only edge0, edge1 could say"):
+            await asking("edge3")
+        waiting = asyncio.create_task(asking("edge2"))
+        await asyncio.sleep(10)
+        site.world.start("edge1")
+        assert (await waiting).entry("edge2") and len(said) == 2
+
+    site.world.run(story())

@@ -244,7 +244,6 @@ def test_dead_nodes_leave_an_earlier_experiment_unless_they_may_have_shared_batc
     assert together or site.copies_of_the_first("edge2", "edge3") == 2
 
 
-@pytest.mark.xfail(strict=True, reason="What a dead node held is known only to the processes that heard it.")
 def test_a_dead_node_leaves_an_earlier_experiment_though_the_others_have_restarted(tmp_path, monkeypatch):
     site, others = SecondBeamTime(tmp_path, monkeypatch), ["edge1", "edge2"]
 
@@ -262,6 +261,31 @@ def test_a_dead_node_leaves_an_earlier_experiment_though_the_others_have_restart
 
     site.world.run(story())
     assert site.nodes_of_the_first("edge2", "edge") == others
+
+
+def test_a_dead_node_stays_in_an_earlier_experiment_that_has_run_again_since_it_was_seen(
+    tmp_path, monkeypatch
+):
+    site, others = SecondBeamTime(tmp_path, monkeypatch), ["edge1", "edge2"]
+    again = SecondBeamTime(tmp_path / "again", monkeypatch, seed=1)
+
+    async def story():
+        await site.start()
+        await repaired(site, others)
+        for name in "edge0", *others:
+            site.world.kill(name)
+        for name in "edge0", *others:
+            for segment in again.folder(name).glob("*.segment"):
+                shutil.copy(segment, site.folder(name))
+        for name in others:
+            site.world.start(name)
+        await asyncio.sleep(3)
+        await site.change(RetireNode("edge0", powered_off=True))
+        await repaired(site, others)
+        await asyncio.sleep(1)
+
+    site.world.run(story())
+    assert "edge0" in site.nodes_of_the_first("edge2", "edge")
 
 
 def test_a_dead_node_stays_in_an_earlier_experiment_if_its_partners_disk_was_replaced(tmp_path, monkeypatch):

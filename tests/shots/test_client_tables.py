@@ -39,3 +39,8 @@ def test_a_table_that_cannot_be_finished_raises_with_the_cause(monkeypatch):
 def test_a_table_names_the_nodes_whose_records_it_may_lack():
     with pytest.warns(UserWarning, match="silent nodes edge1"):
         Sent(msgspec.structs.replace(PIECE, silent=("edge1",))).frames()
+
+
+def test_a_table_says_that_it_lacks_frames_without_an_epoch():
+    with pytest.warns(UserWarning, match="no epoch yet"):
+        Sent(msgspec.structs.replace(PIECE, lacks_newest=True)).frames()

@@ -277,15 +277,12 @@ def test_nothing_is_answered_while_saved_frames_have_no_epoch(hutch_with, monkey
             with pytest.raises(Unreachable, match="would lack saved frames"):
                 await shots.await_epochs()
             agent_runs, saved = True, set(hutch.saved)
-            await shots.await_epochs()
+            assert await shots.await_epochs()
             assert saved <= {*(await table_of(hutch, shots))["frame"].tolist()}
 
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    reason="N3505: frames beyond a dead counter's last reading are awaited for good", strict=True
-)
 def test_the_counted_frames_can_be_read_once_the_counter_has_died(hutch_with, monkeypatch):
     hutch, last, charted = hutch_with(lambda numbers: numbers), [], hutch_module.map_writes
 
@@ -302,7 +299,8 @@ def test_the_counted_frames_can_be_read_once_the_counter_has_died(hutch_with, mo
             await hutch.until(lambda: hutch.captured > 400)
             hutch.unsent = lambda numbers: numbers >= 0
             await asyncio.sleep(20)
-            await shots.await_epochs()
+            assert not await shots.await_epochs()
+            assert (await table_of(hutch, shots))["frame"].tolist() == list(range(last[0].frame))
 
     hutch.run(story)
 

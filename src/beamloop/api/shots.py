@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 from fastapi import Query, Request, Response
 from fastapi.responses import StreamingResponse
+from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 
 from beamloop.api.guard import decoded_body
@@ -20,6 +21,7 @@ from beamloop.api.services import Services
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model.epochs import Epoch
 from beamloop.model.shot_documents import (
+    LACKS_NEWEST,
     MOST_PARTS,
     FramePiece,
     LaterValues,
@@ -102,15 +104,15 @@ class ShotRoutes:
     ) -> Response:
         """Every saved frame of the epochs from `epoch` to `last_epoch`, blanks included, in binary pieces."""
         numbers = range(first_frame, 1 << 63 if end_frame is None else end_frame)
-        epochs, results = await self._epochs(epoch, last_epoch)
+        epochs, results, lacks_newest = await self._epochs(epoch, last_epoch)
         pieces = (await self._loaded()).table(epochs, numbers, results)
         first = await anext(pieces)  # An error in it still gets its status and its words.
 
         async def parts() -> AsyncIterator[bytes]:
-            yield _framed(first)
+            yield _framed(replace(first, lacks_newest=lacks_newest))
             try:
                 async for piece in pieces:
-                    yield _framed(piece)
+                    yield _framed(replace(piece, lacks_newest=lacks_newest))
             except BeamloopError as error:
                 yield _framed(TableEnd(str(error)))
 
@@ -131,15 +133,19 @@ class ShotRoutes:
         return as_json(msgspec.Raw(await self._recent.fresh(question, partial(self._map, *question))))
 
     async def _map(self, key: "SurveyKey", bins: tuple[str, ...]) -> bytes:
-        epochs, _ = await self._epochs(*key[1:])
-        return msgspec.json.encode(await (await self._loaded()).map(key, epochs, bins))
+        epochs, _, lacks_newest = await self._epochs(*key[1:])
+        found = await (await self._loaded()).map(key, epochs, bins)
+        if lacks_newest:
+            found = replace(found, lacks_newest=True, coverage=f"{found.coverage} {LACKS_NEWEST}")
+        return msgspec.json.encode(found)
 
-    async def _epochs(self, first: int | None, last: int | None) -> tuple[list[Epoch], ResultIndex]:
+    async def _epochs(self, first: int | None, last: int | None) -> tuple[list[Epoch], ResultIndex, bool]:
+        """With their results, and whether saved frames that may belong to them have no epoch yet."""
         shots, feed = await self._loaded(), self._services.feed
         await feed.current()
         await shots.read_epochs()
-        if first is None or (first if last is None else last) >= len(shots.epoch_map.epochs) - 1:
-            await shots.await_epochs()
+        may_grow = first is None or (first if last is None else last) >= len(shots.epoch_map.epochs) - 1
+        lacks_newest = may_grow and not await shots.await_epochs()
         known, newest = shots.epoch_map, len(shots.epoch_map.epochs) - 1
         if first is None:
             if last is not None:
@@ -155,7 +161,7 @@ class ShotRoutes:
         if not 1 <= len(numbers) <= MOST_EPOCHS:
             raise InputError(f"Ask for 1 to {MOST_EPOCHS:,} epochs, with the earliest first.")
         results = await feed.some(numbers)
-        return [shots.so_far(it, results.get(it)) for it in numbers], results
+        return [shots.so_far(it, results.get(it)) for it in numbers], results, lacks_newest
 
     async def _loaded(self) -> "Shots":
         """On first use, and off the event loop: it brings in numba, which would slow every restart."""

@@ -45,7 +45,7 @@ def node(
     from beamloop.deploy.experiments import chosen_cluster, with_own_facts
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
-    from beamloop.deploy.members import earlier_experiments, present_members
+    from beamloop.deploy.members import earlier_experiments, members_once_known, surveyor
     from beamloop.deploy.process import run_process, tune_for
     from beamloop.deploy.roles import program_of, reader_of
     from beamloop.errors import InputError
@@ -59,7 +59,9 @@ def node(
     known = members_here(cluster)
     unlisted = role in ("edge", "archive") and all(listed.name != name for listed in cluster.node)
     if name and unlisted and (not known.entry(name) or known.stage(name) == Stage.RETIRED):
-        known = asyncio.run(present_members(cluster))
+        known = asyncio.run(
+            members_once_known(surveyor(cluster), cluster, name, partial(typer.echo, err=True))
+        )
     everyone = known.with_all(cluster)
     of_role = [listed for listed in everyone.node if listed.role == role]
     matching = [listed for listed in of_role if name in (None, listed.name)]

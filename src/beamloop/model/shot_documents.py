@@ -8,6 +8,7 @@ from beamloop.model.value_names import WholeNumber
 
 MOST_KEYS_SHOWN = 2400  # In a `ValuesCall`.
 MOST_PARTS = 1 << 16  # The requests of one turn.
+LACKS_NEWEST = "The newest saved frames have no epoch yet, and are left out."
 
 _Run = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
 _Frames = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
@@ -62,6 +63,7 @@ class FramePiece(msgspec.Struct, frozen=True):
     silent: tuple[
         str, ...
     ] = ()  # Edge nodes that did not answer. It lacks any frames and values that only they hold.
+    lacks_newest: bool = False  # The table leaves out saved frames that have no epoch yet.
 
 
 class TableEnd(msgspec.Struct, frozen=True):
@@ -96,3 +98,4 @@ class ShotMap(msgspec.Struct, frozen=True):
     age_s: float | None  # Since the stretch that was read longest ago. Null while some has not been read.
     coverage: str  # The same in words.
     silent: tuple[str, ...] = ()  # As in a `FramePiece`.
+    lacks_newest: bool = False  # Likewise.

@@ -11,7 +11,7 @@ from pathlib import Path
 from shutil import disk_usage
 
 from beamloop.config.file import sync_path
-from beamloop.net import compiled
+from beamloop.net import birth, compiled
 from beamloop.net.devices import device_of, file_system_of
 from beamloop.net.host import Disk
 from beamloop.net.scheduling import waiting_for_device
@@ -62,6 +62,14 @@ class FolderDisk:
 
     def changed_ns(self, name: str) -> int:
         return (self.folder / name).stat().st_ctime_ns
+
+    def renew_folder(self, folder: str) -> None:
+        with suppress(FileNotFoundError):
+            (self.folder / folder).rmdir()
+        (self.folder / folder).mkdir()
+
+    def born_ns(self, folder: str) -> int | None:
+        return birth.born_ns(self.folder / folder)
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         with (self.folder / name).open("rb", buffering=0) as file:

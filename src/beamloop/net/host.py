@@ -65,6 +65,12 @@ class Disk(Protocol):
     def changed_ns(self, name: str) -> int:
         """The time that the system gave the file's last change. A copy of the file has another."""
 
+    def renew_folder(self, folder: str) -> None:
+        """Make this empty folder, in place of any that has its name. It need not be durable."""
+
+    def born_ns(self, folder: str) -> int | None:
+        """When it was made, if it exists and the system says. Neither a new owner nor a rename changes that."""
+
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         """Short only at the end of the file."""
 

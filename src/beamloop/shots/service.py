@@ -59,11 +59,11 @@ class Shots:
         entries = await self.epoch_map.read_rest(self._store, [])
         self.epoch_map.apply(entries or await self._store.read(prefixes=[epoch_map.PREFIX]), None)
 
-    async def await_epochs(self) -> None:
+    async def await_epochs(self) -> bool:
         """Waits until `epoch_map` has an epoch for every frame that was saved before this call.
 
-        An agent that keeps its watermark several seconds behind the beam, as slow readbacks make it, is not waited
-        for. Raises `Unreachable` if the watermark stands still while frames lie beyond it.
+        Returns False if an agent is at work and does not get that far, as with slow readbacks or a dead counter.
+        Raises `Unreachable` if none is.
         """
         known, began = self.epoch_map, self._host.now()
         newest, first = await self._table_logs.newest_saved(), None
@@ -77,14 +77,15 @@ class Shots:
                     mark.beat > first.beat + 1 and mark.lag_s < waited_s and mark.frame >= mark.captured
                 )
                 if (mark.run, mark.frame) > newest or are_uncounted:
-                    return
+                    return True
             if waited_s > AWAIT_EPOCHS_S:
-                if mark and first and (mark.run, mark.frame) > (first.run, first.frame):
-                    return
+                if mark and first and mark.beat > first.beat:
+                    return False
                 raise Unreachable(
                     "The answer would lack saved frames, since no agent is giving them their epoch."
                 )
             await asyncio.sleep(ASK_STORE_EVERY_S)
+        return True
 
     def so_far(self, number: int, result: Result | None) -> Epoch:
         """This epoch with the frames that are its own for good, and at the indexing version of its result."""

@@ -13,7 +13,14 @@ import msgspec
 from beamloop.api.client.quality_client import through_takeover
 from beamloop.api.client.transport import Answer, Transport, decoded, refusal
 from beamloop.errors import InputError, Unreachable
-from beamloop.model.shot_documents import MOST_KEYS_SHOWN, FramePiece, ShotMap, TableEnd, ValuesSaved
+from beamloop.model.shot_documents import (
+    LACKS_NEWEST,
+    MOST_KEYS_SHOWN,
+    FramePiece,
+    ShotMap,
+    TableEnd,
+    ValuesSaved,
+)
 
 if TYPE_CHECKING:
     import numpy.typing as npt
@@ -42,7 +49,7 @@ class ShotCalls:
     ) -> "dict[str, npt.NDArray[Any]]":
         """Every saved frame, blanks included, as columns that `pandas.DataFrame` takes.
 
-        A missing value is NaN, or masked in a column of integers. It warns while an edge node is silent.
+        A missing value is NaN, or masked in a column of integers. It warns if it may lack saved frames.
         """
         path = _path("frames", epochs, first_frame=first_frame, end_frame=end_frame)
         pieces = through_takeover(lambda: list(_pieces_in(self._transport.request(path))), math.inf)
@@ -51,6 +58,8 @@ class ShotCalls:
                 f"The table lacks any frames and values that only the silent nodes {', '.join(silent)} hold."
             )
             warnings.warn(words, stacklevel=2)
+        if any(it.lacks_newest for it in pieces):
+            warnings.warn(LACKS_NEWEST, stacklevel=2)
         return _table_of(pieces)
 
     def map(

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.earlier.last_seen import LastSeen
 from beamloop.control.earlier.scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
@@ -136,6 +137,7 @@ class EarlierRepair:
         self._drawn = 0  # Anew whenever a folder is read.
         self._stock: EarlierStock | None = None
         self._heard: dict[str, EarlierStock] = {}
+        self._last_seen = LastSeen(host)
         self._compared: dict[str, str] | None = None  # The digests that `_singles` follows from.
         self._singles: list[Single] = []
         self._trouble = ""
@@ -191,6 +193,7 @@ class EarlierRepair:
 
     async def run(self) -> NoReturn:
         await self._storage.opened.wait()
+        await self._last_seen.load()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_copying())
             tasks.create_task(self.scrub.run(self))
@@ -263,7 +266,10 @@ class EarlierRepair:
         staying = {it.name: it.address for it in self._members.known.active(self._peers.tier)}
         self._singles = singles_among(stocks, self._node.role, staying, self._places())
         self._compared = {name: it.digest for name, it in stocks.items()}
-        for part in self._stock.parts if self._node.role == "edge" else ():
+        if self._node.role != "edge":
+            return
+        await self._last_seen.note(own := stocks[self._node.name], stocks)
+        for part in own.parts:
             if dead := self._spare_dead(part, stocks):
                 with suppress(BeamloopError, OSError):  # They stay members, which is safe.
                     await self._host.offload(self._folders.learn, part.experiment, MemberList().merged(dead))
@@ -274,20 +280,14 @@ class EarlierRepair:
 
         Only for a node whose last stock this one remembers.
         """
-        key, known = (own.experiment, own.identity), self._members.known
-        members, parts = _parts_among(stocks, *key)
-        seen = {
-            name: it
-            for name, stock in self._heard.items()
-            for it in stock.parts
-            if (it.experiment, it.identity) == key
-        }
+        known, (members, parts) = self._members.known, _parts_among(stocks, own.experiment, own.identity)
         dead = [
             replace(members.entry(name) or Member(it.node, Stage.ACTIVE), stage=Stage.RETIRED, undrained=True)
             for it in known.entries
             if it.stage == Stage.RETIRED
             and it.undrained
-            and (name := it.node.name) in seen.keys() - stocks.keys()
+            and (name := it.node.name) not in stocks
+            and self._last_seen.knows_all_of(name, [own, *parts.values()])
             and own.addresses.get(name) == it.node.address
         ]
         if not dead:
@@ -295,7 +295,7 @@ class EarlierRepair:
         nodes = {name: name for name in parts}
         twice = held_apart({name: it.batches for name, it in parts.items()}, nodes)
         whole = held_apart({name: it.whole for name, it in parts.items()}, nodes)
-        return dead * all(it.batches <= twice and it.whole <= whole for it in (own, *seen.values()))
+        return dead * self._last_seen.lies_within(own.identity, twice, whole)
 
     def _places(self) -> dict[str, str]:
         devices = {name: it.holdings.device for name, it in self._peers.by_name.items() if it.holdings}

@@ -3,6 +3,9 @@
 The system stamps a file with the time of its last change, and no program can give a copy the same one. So the node
 writes a marker file, and notes that time in a second file. Nothing is compared with a clock.
 
+A new owner or a hard link changes that time too. So it also makes an empty folder, which cannot be linked, and notes
+when that was made. Either time shows the original.
+
 It writes a new marker every few seconds, because a restore with `rsync` leaves alone the files that have not changed
 since the backup. It uses two names in turn, so that after a loss of power the note still fits the marker that it names.
 """
@@ -18,12 +21,14 @@ from beamloop.net.host import Host
 
 NOTE_FILE = "origin"
 MARKER_FILES = "origin-marker-0", "origin-marker-1"
+MARKER_FOLDER = "origin-marker-folder"
 RENEW_EVERY_S = 5.0
 
 
 class _Note(msgspec.Struct, frozen=True):
     marker: str = ""  # Empty if there is no note, or a damaged one.
     changed_ns: int = 0
+    born_ns: int | None = None  # Of `MARKER_FOLDER`.
 
 
 class FolderOrigin:
@@ -56,6 +61,8 @@ class FolderOrigin:
         disk = self._host.disk
         with suppress(FileNotFoundError):
             self._note = decode_file(disk.read(NOTE_FILE), _Note())
+            if self._note.born_ns and self._note.born_ns == disk.born_ns(MARKER_FOLDER):
+                return False
             if self._note.marker:
                 return disk.changed_ns(self._note.marker) != self._note.changed_ns
         return True if self._note.marker else None
@@ -65,6 +72,7 @@ class FolderOrigin:
         disk = self._host.disk
         marker = next(name for name in MARKER_FILES if name != self._note.marker)
         disk.replace(marker, b"%d\n" % self._note.changed_ns)  # So its content differs from a backup's too.
-        note = _Note(marker, disk.changed_ns(marker))
+        disk.renew_folder(MARKER_FOLDER)
+        note = _Note(marker, disk.changed_ns(marker), disk.born_ns(MARKER_FOLDER))
         disk.replace(NOTE_FILE, encode_line(note))
         self._note = note

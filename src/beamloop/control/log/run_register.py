@@ -18,6 +18,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from itertools import pairwise
+from typing import Protocol
 
 import msgspec
 
@@ -51,6 +52,7 @@ class AskRun(Message, frozen=True):
     enter: int = 0  # The run to give the series.
     in_place_of: int = 0  # An entry of it that never became valid.
     about: list[int] = []  # Runs under which frames were found.
+    first_frame: int = 0  # Of the series that is entered.
 
 
 class KnownRun(Message, frozen=True):
@@ -62,6 +64,12 @@ class KnownRun(Message, frozen=True):
     is_valid: bool = False  # It has been told so of `run`.
     entered_unix_s: dict[int, float] = {}  # By run.
     was_given: dict[int, bool] = {}  # For those runs of `about` that it can tell.
+    first_frames: dict[int, int] = {}  # By run, unless it is 0.
+
+
+class NewSeries(Named, Protocol):
+    @property
+    def first_frame(self) -> int: ...
 
 
 class NoRegister(Unreachable):
@@ -74,6 +82,7 @@ class _Entries(msgspec.Struct, frozen=True):
     entered_unix_s: dict[int, float] = {}  # By run. Not of those that this node was told of afterwards.
     complete_from: int = 0  # `left_out` begins at this run. 0 for a node that has entered none yet.
     left_out: tuple[tuple[int, int], ...] = ()  # Each is a first run and an end, in order.
+    first_frames: dict[int, int] = {}  # Like `entered_unix_s`, but for those that are 0.
 
     def was_given(self, run: int) -> bool | None:
         if run in self.runs.values():
@@ -92,7 +101,8 @@ class _Entries(msgspec.Struct, frozen=True):
         given = sorted(more.values())
         gaps = [part for gap in open_gaps for part in _between(given, *gap)]
         complete_from = gaps[-GAPS_KEPT - 1][1] if len(gaps) > GAPS_KEPT else self.complete_from or highest
-        return _Entries(highest, newest, times, complete_from, tuple(gaps[-GAPS_KEPT:]))
+        first_frames = {run: frame for run, frame in self.first_frames.items() if run in times}
+        return _Entries(highest, newest, times, complete_from, tuple(gaps[-GAPS_KEPT:]), first_frames)
 
 
 def _between(given: list[int], first: int, end: int) -> list[tuple[int, int]]:
@@ -136,6 +146,8 @@ class RunReplica:
                     request.enter,
                 )
                 entries.entered_unix_s[run] = self._host.unix_time()
+                if request.first_frame:
+                    entries.first_frames[run] = request.first_frame
             if (entries := entries.with_runs(request.runs, self._counted_run())) != self._entries:
                 await self._host.offload(self._host.disk.replace, FILE, encode_line(entries) + b"\n")
                 self._entries = entries
@@ -156,6 +168,7 @@ class RunReplica:
                 0 < run == chosen_run(request, self._valid),
                 dict([*entries.entered_unix_s.items()][-SERIES_KEPT:]),
                 {it: given for it in request.about if (given := entries.was_given(it)) is not None},
+                entries.first_frames,
             )
 
     def _load(self) -> _Entries:
@@ -171,6 +184,7 @@ class RunRegister:
         self.highest = 0  # Of the runs that it has heard of.
         self.highest_entered = 0  # Of those that were entered for a series, and not only left out.
         self.entered_unix_s: dict[int, float] = {}  # When each of the newest was.
+        self.first_frames: dict[int, int] = {}  # Of those of the newest that do not begin at 0.
         members = host.membership.members
         self._nodes = ByNode(members, edges, lambda node: node)
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
@@ -206,7 +220,7 @@ class RunRegister:
         entered |= {run for it in answers for run, given in it.was_given.items() if given}
         return {run for it in answers for run in it.was_given} - entered
 
-    async def run_for(self, series: Named, above: int, used_up_to: int | None) -> int:
+    async def run_for(self, series: NewSeries, above: int, used_up_to: int | None) -> int:
         """The series' run. A new one lies above `above`, and above the `used_up_to` that an agent has given, if any
         has.
 
@@ -228,7 +242,11 @@ class RunRegister:
                 run = max(self.highest, above, used_up_to or 0) + 1
                 while not self._suffice(able, run):
                     run += 1
-            answers = await self._ask(AskRun(series.id, series.rearmed, enter=run, in_place_of=known))
+            answers = await self._ask(
+                AskRun(
+                    series.id, series.rearmed, enter=run, in_place_of=known, first_frame=series.first_frame
+                )
+            )
             failing.update(name for name in able if name not in answers)
             is_agreed = self._is_valid(run, answers) and all(it.run == run for it in answers.values())
             if is_agreed and await self._confirmed(series, run, answers):
@@ -274,6 +292,7 @@ class RunRegister:
             self.entered_unix_s = dict(
                 sorted((known.entered_unix_s | self.entered_unix_s).items())[-TIMES_KEPT:]
             )
+            self.first_frames = dict(sorted((known.first_frames | self.first_frames).items())[-TIMES_KEPT:])
             self._silent.discard(node.name)
 
         callers = dict(self._callers)

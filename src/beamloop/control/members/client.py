@@ -54,12 +54,14 @@ async def finish(host: Host, cluster: Cluster, begun: Member, say: Callable[[str
             say(reason)
 
 
-async def discover(host: Host, cluster: Cluster) -> None:
-    """Make the host know what the edge nodes know, those that were added included."""
-    members, asked = host.membership.members, set[str]()
+async def discover(host: Host, cluster: Cluster) -> list[str]:
+    """Make the host know what the edge nodes know, those that were added included. Returns the silent ones."""
+    members, asked, silent = host.membership.members, set[str](), list[str]()
     while nodes := [it for it in members.known.read(cluster.nodes("edge")) if it.name not in asked]:
         asked.update(node.name for node in nodes)
-        await asyncio.gather(*(_ask(host, node) for node in nodes))
+        answers = await asyncio.gather(*(_ask(host, node) for node in nodes))
+        silent += [node.name for node, health in zip(nodes, answers, strict=True) if not health]
+    return silent
 
 
 async def _ask(host: Host, node: Node) -> Health | None:

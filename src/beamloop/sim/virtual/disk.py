@@ -41,6 +41,12 @@ class VirtualDisk:
         self._file(name)
         return self._copies
 
+    def renew_folder(self, folder: str) -> None:
+        """Do nothing, since a virtual disk has no empty folders."""
+
+    def born_ns(self, folder: str) -> int | None:
+        return None
+
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         return bytes(self._file(name)[offset : None if size is None else offset + size])
 

@@ -1,9 +1,11 @@
 """Finds, on the edge nodes, the series that a counter assigned a run and forgot before any agent had read it.
 
-Only their saved frames tell of them, so each begins at the lowest of those, or at 0 for a gateway, and its end is never
-known. The runs that the map is about to pass are searched first. Frames can be saved at any time, so those that it has
-passed are searched again and again, and what turns up there gets an epoch *out of turn*. So is the rest of the
-current run, if the counter has forgotten that one. Frames under a run that the register never gave out are strays.
+Only their saved frames tell of them, so each begins at the lowest of those, or for a gateway where the register says.
+Its end is never known.
+
+The runs that the map is about to pass are searched first. Frames can be saved at any time, so those that it has passed
+are searched again and again, and what turns up there gets an epoch *out of turn*. So is the rest of the current run, if
+the counter has forgotten that one. Frames under a run that the register never gave out are strays.
 """
 
 import asyncio
@@ -202,10 +204,15 @@ class ForgottenSeries:
         if any(run <= last_run for run in spans) and await self._has_one_past():
             last_run = 0
         strays = set[int]() if of_own_past else await self._made_up(spans.keys())
-        from_zero = any(map(is_of_a_stream, self._sequencer.head.runs))
+        is_gateways, firsts = any(map(is_of_a_stream, self._sequencer.head.runs)), self._register.first_frames
         return [
             Series(
-                f"{FORGOTTEN}{run}", 0 if from_zero else low, high + 1, run, may_grow=True, remembered=True
+                f"{FORGOTTEN}{run}",
+                min(firsts.get(run, 0), low) if is_gateways else low,
+                high + 1,
+                run,
+                may_grow=True,
+                remembered=True,
             )
             for run, (low, high) in sorted(spans.items())
             if low < HIGHEST_FIRST_FRAME and run > last_run and run not in strays
