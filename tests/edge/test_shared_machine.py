@@ -85,11 +85,11 @@ def test_threads_that_wait_for_a_senders_function_are_not_counted_as_busy_cores(
 def test_a_node_saves_less_often_while_a_lane_on_its_machine_is_behind():
     def saves_and_frames(crowded_periods):
         with (
-            patch.object(node, "CROWDED_PERIODS", crowded_periods),
+            patch.object(node, "MOST_PERIODS", crowded_periods),
             patch.object(SecondCopies, "save", autospec=True, side_effect=SecondCopies.save) as save,
         ):
             run = Overload("lanes", lambda _: 0.6, 2, block_frames=16)
         return save.call_count, run.saved_share(0, 3)
 
-    (saves, share), (eager_saves, eager_share) = map(saves_and_frames, [node.CROWDED_PERIODS, 1])
+    (saves, share), (eager_saves, eager_share) = map(saves_and_frames, [node.MOST_PERIODS, 1])
     assert saves < eager_saves / 2 and share > 0.98 * eager_share

@@ -69,9 +69,9 @@ log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
 # A save costs the event loop the same however small it is, and that loop runs ahead of the lanes on its machine.
-# Unless these bytes have come, it waits longer while it is busy for this share of the time, or such a lane is behind.
-BUSY_SHARE, WORTH_A_SAVE_BYTES = 0.25, 4 << 20
-BUSY_PERIODS, CROWDED_PERIODS = 2, 4
+# Unless these bytes have come, it waits one period more for each such share of the time for which it is busy. It waits
+# the most periods while such a lane is behind. journal/small-saves.md has the figures.
+WORTH_A_SAVE_BYTES, BUSY_SHARE_A_PERIOD, MOST_PERIODS = 4 << 20, 0.05, 4
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
@@ -146,14 +146,19 @@ class Edge:
 
     @property
     def trouble(self) -> str:
-        limit = self.copies.capacity.limit
         if self._unsaved_bytes > MAX_UNSAVED_BYTES:
-            return f"The {'network is' if limit == Limit.NETWORK else 'disks are'} slower than the frames arrive."
+            return (
+                f"The {'network is' if self._network_is_full else 'disks are'} slower than the frames arrive."
+            )
         # On a full network, new records wait on this disk and leave the network to the repair anyway.
-        overloaded = self._host.now() < self._overloaded_until and limit != Limit.NETWORK
-        if overloaded and self._storage.repair.pressing:
+        overloaded = self._host.now() < self._overloaded_until
+        if overloaded and self._storage.repair.pressing and not self._network_is_full:
             return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
+
+    @property
+    def _network_is_full(self) -> bool:
+        return self.copies.capacity.limit == Limit.NETWORK
 
     def _late_saves(self) -> Iterator[_Save]:
         before = self._host.now() - ROWS_AHEAD_AFTER_S
@@ -233,8 +238,8 @@ class Edge:
                 await self._until_worth_a_save()
 
     async def _until_worth_a_save(self) -> None:
-        periods = BUSY_PERIODS if self._credits.busy_share > BUSY_SHARE else 1
-        for _ in range(CROWDED_PERIODS if self._credits.terms.crowded else periods):
+        periods = min(1 + int(self._credits.busy_share / BUSY_SHARE_A_PERIOD), MOST_PERIODS)
+        for _ in range(MOST_PERIODS if self._credits.terms.crowded else periods):
             await asyncio.sleep(BATCH_PERIOD_S)
             if sum(block.raw_bytes for _, block in self._waiting) >= WORTH_A_SAVE_BYTES:
                 return
@@ -244,10 +249,11 @@ class Edge:
         async with asyncio.TaskGroup() as saves:
             while True:
                 await asyncio.sleep(BEAT_S)
-                for save in self._late_saves() if self._pixels_wait() else ():
-                    if save.returnable:
-                        saves.create_task(self._return_under_way(save.returnable))
-                        save.returnable = []
+                if any(self._late_saves()) and self._pixels_wait():
+                    for save in self._late_saves():
+                        if save.returnable:
+                            saves.create_task(self._return_under_way(save.returnable))
+                            save.returnable = []
 
     async def beat_forever(self) -> NoReturn:
         told, told_at = None, 0.0

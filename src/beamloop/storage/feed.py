@@ -62,12 +62,20 @@ class Feed:
                     ]
                 connection.send(Followed(self._name, not backlog, news, compressed), *parts)
                 if not backlog:
-                    await asyncio.sleep(until_next_delivery_s(self._log.host.unix_time(), self._pause_s))
-                    heartbeat = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._arrived.set)
-                    await self._arrived.wait()
-                    heartbeat.cancel()
+                    await self._until_due()
         finally:
             self._log.listeners.remove(self._hear)
+
+    async def _until_due(self) -> None:
+        """Wait for a batch or a heartbeat, and for the next tick. The tick has mostly passed, which saves a waking."""
+        loop, pause_s = (
+            asyncio.get_running_loop(),
+            until_next_delivery_s(self._log.host.unix_time(), self._pause_s),
+        )
+        tick_at, heartbeat = loop.time() + pause_s, loop.call_later(pause_s + HEARTBEAT_S, self._arrived.set)
+        await self._arrived.wait()
+        heartbeat.cancel()
+        await asyncio.sleep(max(tick_at - loop.time(), 0))
 
     @cached_property
     def _compressor(self) -> "zstandard.ZstdCompressionObj":

@@ -128,7 +128,7 @@ class Log:
     @property
     def hung(self) -> str:
         """Empty unless the disk has stopped answering. The node then advertises nothing."""
-        if self.stalled_s < HUNG_AFTER_S:
+        if not self._disk_calls or self.stalled_s < HUNG_AFTER_S:
             return ""
         return f"The disk has not answered for over {HUNG_AFTER_S:.0f} s. Check or replace it."
 
@@ -355,12 +355,12 @@ class Log:
         """A saturated disk leaves half of the pixels for the next, so that it has work while the answers bring more."""
         waiting = self._waiting[urgent := committer == 0]
         count = len(waiting)
-        if not urgent:
+        if count and not urgent:
             now, sizes = self.host.now(), list(accumulate(it.size_bytes for it in waiting))
             step_bytes = self.times.first_step_bytes(now)
             began, busy_bytes = min((it for number, it in self._busy.items() if number), default=(now, 0))
             slow = self.times.slow or self.times.overdue(now - began)
-            if self._probing or not sizes:
+            if self._probing:
                 return []
             # Behind a small commit, a quick disk is soon free, and a slow one must not be given more.
             if committer > 1 and (slow or min(sizes[-1], busy_bytes) < SHARED_FROM_BYTES):

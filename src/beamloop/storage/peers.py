@@ -29,6 +29,7 @@ POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
 POLL_TIMEOUT_S = 1.0
 SHUN_S = 3.0
+FIRST_STANDS_S = 0.1
 # For batches that no lane waits for. To send them again would be no quicker, so they are given up far sooner only if
 # the node stops answering.
 TRANSFER_TIMEOUT_S = 120.0
@@ -40,7 +41,8 @@ def poll_period_s(n_nodes: int) -> float:
 
 class Peer:
     def __init__(self, host: Host, node: Node) -> None:
-        self.node, self._host = node, host
+        self.node, self._host, self._members = node, host, host.membership.members
+        self.machine = machine_of(node)
         self.copies = Caller(host, node.address, bulk=True)  # Carries only second copies that are new.
         self.prompt = Caller(host, node.address)  # Carries what is small and must not wait behind pixels.
         self.rows = Caller(host, node.address)  # Carries only rows that go ahead of their pixels.
@@ -57,6 +59,7 @@ class Peer:
         self._generation_at = -math.inf  # When that was heard.
         self.wrong_address = ""  # Set while another node answers there.
         self._transfers: list[Caller] = []
+        self._active: tuple[MemberList | None, bool] = None, False  # With the list that says so.
 
     @property
     def answering(self) -> bool:
@@ -78,12 +81,14 @@ class Peer:
 
     @property
     def _in_service(self) -> bool:
-        return self.reachable and self._host.membership.members.known.stage(self.node.name) == Stage.ACTIVE
+        if (known := self._members.known) is not self._active[0]:
+            self._active = known, known.stage(self.node.name) == Stage.ACTIVE
+        return self.reachable and self._active[1]
 
     @property
     def excused(self) -> bool:
         """Whether it may be away without a repair. One that has been declared dead will not be back."""
-        stage = self._host.membership.members.known.stage(self.node.name)
+        stage = self._members.known.stage(self.node.name)
         return stage < Stage.DEAD and self._host.now() < self.excused_until
 
     @property
@@ -143,7 +148,8 @@ def places_among(peers: Sequence[Peer]) -> dict[str, str]:
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node], space: Space) -> None:
         self._host, self._node, self._members = host, node, host.membership.members
-        self._space = space
+        self._space, self._machine = space, machine_of(node)
+        self._first: tuple[Peer | None, float] = None, -math.inf  # With the time until which that stands.
         self._separations: dict[str, tuple[bool, bool]] = {}
         self.by_name = ByNode(self._members, nodes, lambda other: Peer(host, other), self._in_order)
 
@@ -172,20 +178,29 @@ class Peers:
         left out while another accepts copies, however long it stalls: only a poll that fails shows that it is away.
         One that has just come back is given time to start, unless the network is full and its link is needed.
         """
-        now, peers = self._host.now(), self.keepers()
-        doubtful = {machine_of(peer.node) for peer in peers if peer.stopped}  # Each may have died whole.
+        now, separations = self._host.now(), self._far_enough()
+        doubtful = {peer.machine for peer in separations if peer.stopped}  # Each may have died whole.
 
         def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool, bool]:
             return (
                 peer.accepting,
                 peer.takes_rows,
                 not peer.stopped,
-                self.separation(peer),
-                not doubtful or machine_of(peer.node) not in doubtful,
+                separations[peer],
+                peer.machine not in doubtful,
                 now >= peer.shunned_until and (network_is_full or now >= peer.back_at + SHUN_S),
             )
 
-        return [peer.node.name for peer in sorted(peers, key=merit, reverse=True)]
+        ranked = sorted(separations, key=merit, reverse=True)
+        self._first = next(iter(ranked), None), now + FIRST_STANDS_S
+        return [peer.node.name for peer in ranked]
+
+    @property
+    def usual_partner(self) -> Peer | None:
+        """The first of `partners` as they were lately. It serves for estimates, and not to place a copy."""
+        if self._host.now() >= self._first[1]:
+            self.partners()
+        return self._first[0]
 
     def separation(self, peer: Peer) -> tuple[bool, ...]:
         """The greater it is, the less likely the peer is to fail together with this node.
@@ -197,7 +212,7 @@ class Peers:
         return (
             racks_differ,
             machines_differ,
-            _lie_apart(device, machine_of(peer.node), self._space.device, machine_of(self._node)),
+            _lie_apart(device, peer.machine, self._space.device, self._machine),
         )
 
     def answering(self) -> list[tuple[Node, Holdings]]:
@@ -210,9 +225,13 @@ class Peers:
 
     def keepers(self) -> list[Peer]:
         """The peers whose copies count as second ones, best first."""
-        peers = self.by_name.values()
-        best = max((self.separation(peer) for peer in peers if peer.accepting), default=())
-        return [peer for peer in peers if self.separation(peer) >= best]
+        return list(self._far_enough())
+
+    def _far_enough(self) -> dict[Peer, tuple[bool, ...]]:
+        """The `keepers`, each with its `separation`."""
+        separations = {peer: self.separation(peer) for peer in self.by_name.values()}
+        best = max([it for peer, it in separations.items() if peer.accepting], default=())
+        return {peer: it for peer, it in separations.items() if it >= best}
 
     async def asked_again(self) -> None:
         """Wait until every peer has answered a question put from now on, or has stopped answering."""
@@ -245,11 +264,11 @@ class Peers:
     def _in_order(self, known: MemberList, nodes: Sequence[Node]) -> list[Node]:
         """This node is known by its name. Its entry changes if it is added again with other options."""
         self._node = own = next((it for it in known.ever(nodes) if it.name == self._node.name), self._node)
-        racks = racks_of([*known.read(nodes), own])
+        racks, self._machine = racks_of([*known.read(nodes), own]), machine_of(own)
         for other in known.read(nodes):
             self._separations[other.name] = (
                 racks[other.name] != racks[own.name],
-                machine_of(other) != machine_of(own),
+                machine_of(other) != self._machine,
             )
         active = known.active(nodes)
         preferred = in_order_of_preference(own, active if own in active else [*active, own])

@@ -327,6 +327,7 @@ class Storage:
 
     def _is_narrow(self) -> bool:
         """Whether the second copies of any node have lately had to wait for the network."""
-        if self.writer.narrow or any(it.narrow for _, it in self.peers.answering()):
+        peers = self.peers.by_name.values()
+        if self.writer.narrow or any(it.holdings and it.holdings.narrow and it.answering for it in peers):
             self._narrow_at = self._host.now()
         return self._host.now() < self._narrow_at + COMPRESS_FOR_S

@@ -87,8 +87,8 @@ class Writer:
     @property
     def trouble(self) -> str:
         """Why no whole records can be saved for now. Empty if nothing is wrong."""
-        if self._log.trouble or any(peer.accepting for peer in self._peers.by_name.values()):
-            return self._log.trouble
+        if (own := self._log.trouble) or any(peer.accepting for peer in self._peers.by_name.values()):
+            return own
         return "No other node can take a second copy. At least two must be running, with room on their disks."
 
     @property
@@ -102,7 +102,7 @@ class Writer:
 
         Not if two of them may be running beyond its reach, since those can change the settings without it.
         """
-        if self._log.trouble or not self.trouble:
+        if not self.trouble or self._log.trouble:
             return False
         return self.takes_rows or sum(not peer.gone for peer in self._peers.by_name.values()) < 2
 
@@ -146,7 +146,7 @@ class Writer:
 
     @property
     def _partners_holdings(self) -> Holdings | None:
-        return next((self._peers.by_name[name].holdings for name in self._peers.partners()), None)
+        return partner.holdings if (partner := self._peers.usual_partner) else None
 
     def close(self) -> None:
         """Stop asking partners why their copies are late."""
