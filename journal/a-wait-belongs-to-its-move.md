@@ -11,7 +11,7 @@ So one epoch alone says for how long its frames are in doubt. Only frames count 
 |---|---|
 | The ledger walks back through the epochs | It lacks them while it reads the history anew, and would need every measurement and declaration that there has ever been |
 | The agent has a watch of its own for the measurements | It was built first. One more connection changed the draws of all tests in virtual time, and a narrow one failed. The agent's one watch now serves both, and a standby knows the measurements at once |
-| No verdict against any stay that ended within its wait | It would silence every move after a stay of under 4.5 s. If the same knob moves again, a change beyond both earlier levels is that knob's doing, so it is still called. It may be the first of the two moves that made it |
+| A verdict against a stay that ended within its wait, if the same knob moves again | It was built first, since a change beyond both earlier levels is that knob's doing. But it may be the first of the two moves that made it: [N3521](bugs/N3521-second-move-is-credited-with-the-firsts-effect.md) |
 
 **What is not stored.** Longer upsets that the ledgers have learnt from a knob's earlier moves are added when an epoch is weighed. They can only lengthen a wait, and are kept in the store and in each ledger's file.
 

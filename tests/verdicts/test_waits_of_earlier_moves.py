@@ -78,9 +78,19 @@ def test_a_later_measurement_does_not_change_the_wait_of_a_move(waits, wait_s):
     assert found[-1].wait_s == wait_s and not is_called(found)
 
 
-@pytest.mark.xfail(strict=True, reason="N3521: a short stay of the same knob still serves as a reference.")
 def test_a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset():
     review = new_review()
     verdicts(review, 0, level(0.2, 15), 0.0)
     verdicts(review, 1, level(0.1, 1.5), 1.0, jet_um=Wait())
-    assert not is_called(verdicts(review, 2, np.r_[level(0.3, 2.5), level(0.6, 8)], 2.0, jet_um=Wait()))
+    found = verdicts(review, 2, np.r_[level(0.3, 2.5), level(0.6, 8)], 2.0, jet_um=Wait())
+    assert not is_called(found) and "beamloop compare" in found[-1].detail
+    assert found[2].so_far.hit_rate.call == "higher"
+    assert review.verdict(2, 0).hit_rate == "better"
+
+
+def test_the_quick_statement_does_not_put_what_follows_a_jets_upset_down_to_another_knob():
+    review = new_review()
+    verdicts(review, 0, level(0.2, 15), 0.0)
+    verdicts(review, 1, level(0.1, 2), 1.0, jet_um=Wait())
+    found = verdicts(review, 2, level(0.6, 4), 1.0, 1.0, jet_um=Wait(ago_s=2.0), delay_ps=Wait(0.0))
+    assert {it.so_far.hit_rate.call for it in found} == {"undecided"}

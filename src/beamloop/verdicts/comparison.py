@@ -72,7 +72,7 @@ class Pair(NamedTuple):
     gap_s: float
     between: Between = NOTHING_BETWEEN
     move_s: float | None = None  # The part of the gap that has frames, if one move is all that lies in it.
-    # The earlier stay ended within the wait of another knob, whose effect may show only in the later one.
+    # The earlier stay ended within the wait of a move, whose effect may show only in the later one.
     in_doubt: bool = False
 
 

@@ -19,6 +19,7 @@ SHORT_STAY_S = 3.0
 LONG_MOVE_S = 1.5
 FEW_INDEXED = 0.1  # Of the hits.
 TRY_ADVICE = "`beamloop try` can settle it by alternating the two settings."
+COMPARE_ADVICE = "`beamloop compare` can judge this setting against one that was kept for longer."
 
 
 class Question(NamedTuple):
@@ -91,7 +92,7 @@ def _on_the_rates(question: Question) -> Words:
     if calls["yield"] != "undecided":
         return Words(short, _zero_on_one_side(limits))
     if question.in_doubt:
-        detail = f"Waiting will not help: {_left_too_soon('earlier', question.earlier)}"
+        detail = f"Waiting will not help: {_left_too_soon('earlier', question.earlier)} {COMPARE_ADVICE}"
         return Words(CANNOT_TELL, detail, "see_detail")
     known, helps, wait_s = _known(limits), _waiting_helps(question), question.later.wait_s
     if question.is_open and not question.later.has_settled and wait_s > BRIEF_S:

@@ -47,6 +47,8 @@ def statements(history: ShiftEvidence, sample: Sample | None, number: int, verdi
     so_far = last.so_far if stands else SoFar()
     if against is None or sample is None or not sample.is_current:
         return so_far
+    if history.follows_another_wait(number, against):
+        return SoFar()
     stay = Stay(history.evidence(number), sample.tallies, sample.epoch_entries.slice_s)
     metrics = comparable(history.spans[against].indexed, history.spans[number].indexed, FACTORS)
     return state(stay, _befores(history, number), so_far, metrics)

@@ -249,14 +249,21 @@ class ShiftEvidence:
     def _waits(self, number: int) -> dict[str, Wait]:
         return self.spans[number].waits if self.is_steady(number) else {}
 
-    def _ends_in_another_wait(self, earlier: int, later: int) -> bool:
-        """Whether the earlier stay ended within the wait of a knob that is no part of the move to the later one."""
+    def _still_waited_for(self, earlier: int, later: int) -> set[str]:
+        """The knobs within whose wait the earlier stay ended. What their moves did may show only in the later one."""
         if (stay := self.evidence(earlier)).has_settled:
-            return False
+            return set()
         knobs = [knob for knob in self._moved(earlier) if knob != NO_KNOB]
-        moved = self.memory.moved(self.spans[earlier].setting, self.spans[later].setting)
         bounds = self.memory.bounds(knobs, earlier, self._waits(earlier))
-        return any(it.reach_s > stay.seconds for knob, it in bounds.items() if knob not in moved)
+        if self.reference_of(later) == earlier:  # A knob may have been measured by just that move.
+            again = [knob for knob in self._moved(later) if knob in knobs]
+            newer = self.memory.bounds(again, later, self._waits(later))
+            bounds |= {knob: newer[knob] for knob in again}
+        return {knob for knob, bound in bounds.items() if bound.reach_s > stay.seconds}
+
+    def follows_another_wait(self, number: int, against: int) -> bool:
+        """Whether its move was made within the wait of a knob that had no part in it."""
+        return bool(knobs := self._still_waited_for(against, number)) and not knobs <= {*self._moved(number)}
 
     def upset_is_declared(self, number: int) -> bool:
         """Whether each knob whose move led to this epoch has an `upset_s`."""
@@ -481,7 +488,7 @@ class ShiftEvidence:
         gap_s, between = self.gap_s(earlier, later), self.between(earlier, later)
         is_one_move = self.steady_before(later) == earlier and not self.is_same_setting(earlier, later)
         move_s = self.seconds_between(earlier, later) if is_one_move else None
-        in_doubt = self._ends_in_another_wait(earlier, later)
+        in_doubt = bool(self._still_waited_for(earlier, later))
         return Pair(self.evidence(earlier), self.evidence(later), gap_s, between, move_s, in_doubt)
 
 
