@@ -31,10 +31,26 @@ and a quarter ahead. Otherwise the call changes nothing, and warns. At first it 
 
 **A wrong guess:** that such a call should be refused. On a busy machine the timing tool fell a few seconds behind, and the exception ended it.
 
+## A clock of the ids
+
+Runs at LCLS are mostly shorter than a round, so no id repeats within one. Two things still gave a shot another round's value: a tool that outlasts the run (N3502), and a call
+without `run` that is just ahead of its frames, which matched in every run (N3721). In both, the call's ids are those of the present pulses.
+
+So each API process sets a clock by the newest frame, and lets it run at the pace of that run's ids. A call whose ids are all within ten seconds of it is *due*, and says so in its moment.
+It then names no shot of an earlier run, and of a later run only the first twenty seconds. Once a tool has run on without beam, the highest id that it gave is taken for the end of a round.
+Ids that have counted for over an hour, as at SwissFEL or the European XFEL, are never due, so nothing changes for them.
+
+| Option, of which none was built | Why not |
+|---|---|
+| Declare the length of a round | It is one more setting, and whoever leaves it out gets the old errors |
+| Compare a call with the ids of all runs | It would read every run's rows, and still not tell a correction from the next round |
+| Bind every due call to the newest run | A call across the end of a run would silently lose half of its values |
+| Refuse to overwrite by id once the beam has stopped | That is how an analysis corrects a run |
+
 ## What cannot be told apart
 
 - A few old shots that are corrected by id just as their ids come round again are taken for the new ones. The manual says to correct them by frame.
 - A tool that is ahead when the ids first come round seems to correct the run's first shots. Both shots' values become missing, and nobody is told, since the
   repeat does not exist yet.
-- Without `run`, an id still matches in every run, unless all of the call's ids have just passed in the newest.
+- Without `run`, an id still matches in every run, unless the call is due, its ids have just passed in the newest run, or that run's ids come round.
 - A value of 0.7.0 has no moment. If its id is repeated in the run, it is now missing.

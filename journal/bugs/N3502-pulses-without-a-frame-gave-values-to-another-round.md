@@ -1,6 +1,6 @@
 # N3502: pulses without a frame gave their values to the shots of an earlier round
 
-**State.** Fixed for a run whose newest ids have come round.
+**State.** Fixed, within the limits below.
 
 **Rank.** 1
 
@@ -14,6 +14,10 @@
 
 **Test.** `test_a_tool_that_outlasts_the_beam_gives_nothing_to_the_shots_of_the_round_before`. On real processes, no frame has another shot's delay.
 
-**The rest.** If a run ends within its first round, nothing shows that its ids come round. A tool that goes on until they do seems to correct that run.
+**The second fix.** If a run ends within its first round, no frame shows that its ids come round, and a tool that went on until they did seemed to correct that run.
+But its calls come just when their ids are due. So each API process keeps [a clock of the ids](../later-values.md#a-clock-of-the-ids), and such a call names no saved shot, and warns.
+The test is `test_a_tool_that_outlasts_a_short_run_by_a_round_changes_nothing_and_is_told` in `tests/shots/test_pulse_clock.py`.
+
+**What is left.** The clock is lost if the tool pauses for ten seconds or changes its API process after the beam has stopped. It runs at the declared `rate_hz`, so it does not serve a detector that runs far slower.
 
 **Cost.** After a run of little over one round, its values must be given by `frame`, also those of ids that came only once.

@@ -110,6 +110,17 @@ def test_readings_within_their_tolerance_are_one_setting_whatever_the_knob_is_ca
     assert [it.name for it in merged.groups] == ["dark", f"{knob}_9.999"] and not merged.unplaced
 
 
+def test_a_value_that_is_named_like_a_knob_is_binned_without_that_knobs_tolerance(rig):
+    folders = as_steps(rig, "namesake", ({"delay_ps": 0.0}, -0.5, 1.5))
+    facts = json.loads((path := folders[0] / "data_set.json").read_text())
+    path.write_text(json.dumps(facts | {"tolerances": {"delay_ps": 0.3}}))
+    merged = merge_groups(folders, Grouping("delay_ps", "-1,0,1,2", "off"), "", print)
+    lit = (rig.table["tag"] == "on") & (rig.table["delay_ps"] < 1.5)
+    bins = np.searchsorted([0, 1], rig.table["delay_ps"][lit])
+    found = [it.quality.crystals + it.quality.rejected for it in merged.groups[1:]]
+    assert found == np.bincount(bins, rig.table["n_crystals"][lit]).tolist()
+
+
 def test_a_stepped_stage_is_binned_by_the_measured_delay_only_if_that_follows_it(rig):
     grouping, stage = Grouping("delay_ps", "-0.5:3.5:4", "off"), "pump_delay_ps"
     steps = as_steps(rig, "stepped", ({stage: 0.5}, -0.5, 1.5), ({stage: 2.5}, 1.5, 3.5))

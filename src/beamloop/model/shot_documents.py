@@ -29,6 +29,8 @@ class Moment(msgspec.Struct, frozen=True, array_like=True):
     frame: _Frames  # Its newest with an id.
     reach_frames: _Frames  # A repeated id names no frame that is further ahead. With 0, no id names any.
     is_recent: bool  # Nor for any that is further back.
+    # Set if the ids were due just then. They name no shot before this frame, and none far into a later run.
+    due_from_frame: _Frames | None = None
 
 
 class Turn(msgspec.Struct, frozen=True, array_like=True):

@@ -25,7 +25,7 @@ from beamloop.model.value_names import ValueType
 from beamloop.net.host import Host
 from beamloop.shots.edge_logs import EdgeLogs
 from beamloop.shots.joining import Columns, PulseIds, RunValues, locate_later_values
-from beamloop.shots.pulse_ids import Bursts, PulseIdReader
+from beamloop.shots.pulse_ids import Naming, PulseIdReader
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
@@ -50,7 +50,7 @@ class Stretch:
         self._read = BatchSet()
         self._pulse_ids: PulseIds | None = None
         self._records: _Records | None = None
-        self._bursts: Bursts | None = None
+        self._naming: Naming | None = None
         self._goes_by_pulse_id = False
 
     async def update(self, logs: EdgeLogs, run_ids: PulseIdReader, end_frame: int) -> None:
@@ -58,8 +58,8 @@ class Stretch:
         await logs.ask(lambda ranges: self._update(ranges, logs.host, run_ids, end_frame))
 
     async def _update(self, ranges: RangeReader, host: Host, run_ids: PulseIdReader, end_frame: int) -> None:
-        async def bursts_if(are_needed: bool) -> Bursts | None:
-            return (await run_ids.of(self.epoch.run, ranges)).bursts if are_needed else None
+        async def naming_if(are_needed: bool) -> Naming | None:
+            return (await run_ids.of(self.epoch.run, ranges)).naming if are_needed else None
 
         frames, silent = AskRange(self.epoch.run, self.first_frame, end_frame), frozenset(ranges.silent)
         held, later = await ranges.locate(frames), await locate_later_values(ranges, frames, self._pulse_ids)
@@ -69,7 +69,7 @@ class Stretch:
             self.columns
             and end_frame == self.end_frame
             and listed <= self._read
-            and await bursts_if(self._goes_by_pulse_id) is self._bursts
+            and await naming_if(self._goes_by_pulse_id) == self._naming
         ):
             return
         # If it fails, the next update begins afresh.
@@ -88,9 +88,9 @@ class Stretch:
         if ids != self._pulse_ids:
             await take_in(await locate_later_values(ranges, frames, ids))
         self._goes_by_pulse_id = await host.offload(records.values.go_by_pulse_id)
-        bursts = await bursts_if(self._goes_by_pulse_id)
-        self.columns = await host.offload(records.columns, end_frame, self._declared, bursts)
-        self._records, self._read, self._pulse_ids, self._bursts = records, read, ids, bursts
+        naming = await naming_if(self._goes_by_pulse_id)
+        self.columns = await host.offload(records.columns, end_frame, self._declared, naming)
+        self._records, self._read, self._pulse_ids, self._naming = records, read, ids, naming
         self.end_frame, self.silent = end_frame, self.silent | ranges.silent
 
     def keep_only(self, names: set[str]) -> None:
@@ -129,7 +129,7 @@ class _Records:
     def pulse_ids(self, end_frame: int) -> PulseIds | None:
         return self.values.pulse_ids(self._places(end_frame) + self._first)
 
-    def columns(self, end_frame: int, declared: Mapping[str, ValueType], bursts: Bursts | None) -> Columns:
+    def columns(self, end_frame: int, declared: Mapping[str, ValueType], naming: Naming | None) -> Columns:
         places, epoch = self._places(end_frame), self._epoch
         rows, marks, outcomes = self._rows.take(places), self._marks[places], self._outcomes.take(places)
         clear = ~are_disputed(self._trait_bits[places])
@@ -146,7 +146,7 @@ class _Records:
             "indexed": indexed,
             "n_crystals": outcomes["n_crystals"] * indexed,
             "resolution_a": np.where(indexed, outcomes["resolution_a"], np.float32("nan")),
-            **self.values.of(rows["frame"], declared, bursts),
+            **self.values.of(rows["frame"], declared, naming),
         }
 
     def _places(self, end_frame: int) -> Table:

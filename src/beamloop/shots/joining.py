@@ -9,7 +9,7 @@ import numpy as np
 from beamloop.model.records import Records, Table
 from beamloop.model.value_names import PULSE_ID, ValueType
 from beamloop.model.values import MISSING, MISSING_INT, STORED_TYPE, Sheet, index_run, join_values, sheets_in
-from beamloop.shots.pulse_ids import Bursts
+from beamloop.shots.pulse_ids import Naming
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
@@ -35,7 +35,7 @@ class RunValues:
         self._others: list[bytes] = []
 
     def go_by_pulse_id(self) -> bool:
-        """Whether `of` needs the run's `bursts`."""
+        """Whether `of` needs the run's `naming`."""
         self._others = [join_values(self._others)]
         return any(it.heading.key == PULSE_ID for it in self._later())
 
@@ -47,7 +47,7 @@ class RunValues:
         self,
         frames: Table,
         declared: Mapping[str, ValueType],
-        bursts: Bursts | None,
+        naming: Naming | None,
         only: Collection[str] = (),
     ) -> Columns:
         """The declared values of these rising frame numbers, and any others that they have. Or `only` some.
@@ -69,18 +69,15 @@ class RunValues:
 
         for sheet in (it for it in sheets if it.heading.key == "frame"):
             note(sheet, *_matches(frames, sheet.lines["frame"]))
+        naming = naming or Naming(self._run, 0, None)
         if (by_id := [it for it in sheets if it.heading.key == PULSE_ID]) and given.get(PULSE_ID):
             ids = _latest(given[PULSE_ID], len(frames), "int")
             rising = ids[order := np.argsort(ids)[np.count_nonzero(ids == MISSING_INT) :]]
             for sheet in by_id:
                 places, lines = _matches(rising, sheet.lines[PULSE_ID])
-                places, moment = order[places], sheet.heading.moment
-                if bursts and len(places):
-                    moment = moment if moment and moment.run == self._run else None
-                    meant, sure = bursts.meant(frames[places], ids[places], moment)
+                if len(places := order[places]):
+                    meant, sure = naming.meant(frames[places], ids[places], sheet.heading.moment)
                     note(sheet, places[meant], lines[meant], sure[meant])
-                else:
-                    note(sheet, places, lines)
         return {name: _latest(its, len(frames), declared.get(name, "int")) for name, its in given.items()}
 
     def pulse_ids(self, frames: Table) -> PulseIds | None:

@@ -29,14 +29,13 @@ from beamloop.model.values import MISSING, MISSING_INT, STORED_TYPE, index_run, 
 from beamloop.net.host import Host
 from beamloop.shots.edge_logs import EdgeLogs
 from beamloop.shots.joining import Columns, are_missing
+from beamloop.shots.pulse_clock import REACH_S, STOPPED_AFTER_S, PulseClock
 from beamloop.shots.pulse_ids import PulseIdReader, RunIds
 from beamloop.storage.batch import Lot
 from beamloop.storage.client import LogClient
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
 
-REACH_S = 10.0  # How far from the newest frame a repeated pulse id is looked for.
-STOPPED_AFTER_S = 3.0
 TURNS_RUN = 1 << 31  # Turns are stored as frame numbers of this run, which no detector has.
 _TURNS_DRAWN = 16  # Calls that begin at once draw one of so many, so that they seldom tie.
 
@@ -45,6 +44,7 @@ class LaterValueSaver:
     def __init__(self, host: Host, cluster: Cluster, pulse_ids: PulseIdReader) -> None:
         self._host, self._cluster, self._pulse_ids = host, cluster, pulse_ids
         self._log, self._logs = LogClient(host, cluster.nodes("edge")), EdgeLogs(host, cluster)
+        self._clock = PulseClock(cluster.detector.rate_hz)
         self._highest = 0  # Of the turns that this process has seen.
         self._newest: tuple[int, int] | None = None
         self._asked_at = self._newest_came_after = -math.inf
@@ -73,8 +73,8 @@ class LaterValueSaver:
         )
         if later.by != PULSE_ID or not turn.moment:
             return ValuesSaved(len(later.keys))
-        bursts = (await self._ids_of(turn.moment.run)).bursts
-        return ValuesSaved(len(later.keys), bursts.count_unclear(keys, turn.moment) if bursts else 0)
+        ids = await self._ids_of(turn.moment.run)
+        return ValuesSaved(len(later.keys), ids.count_unclear(keys, turn.moment))
 
     def checked(self, later: LaterValues) -> tuple[Table, Columns]:
         """Each key once, with the last number that is listed for it. Raises `InputError` if they do not fit."""
@@ -114,13 +114,16 @@ class LaterValueSaver:
         """The run that a call by pulse id means, if that is known, and how far that run or the newest has come."""
         newest_run = await self._newest_run()
         ids, keys = await self._ids_of(newest_run if call.run is None else call.run), np.array(call.keys)
-        frame, reach = ids.last_frame or 0, round(REACH_S * self._cluster.detector.rate_hz)
+        frame, reach = ids.head.frame if ids.head else 0, round(REACH_S * self._cluster.detector.rate_hz)
         moment = Moment(ids.run, frame, reach, False)
-        if ids.bursts and ids.bursts.come_round:
+        come_round = bool(ids.bursts and ids.bursts.come_round)
+        if ids.bursts and come_round:
             is_recent = (
                 ids.bursts.are_near(keys, moment) and ids.run == newest_run and await self._frames_come()
             )
             moment = Moment(ids.run, frame, reach * is_recent, is_recent)
+        elif ids.run == newest_run:
+            moment = Moment(ids.run, frame, reach, False, self._clock.due_from(ids, keys, self._host.now()))
         if call.run is not None:
             if call.run < newest_run and not await self._host.offload(lambda: ids.have(keys).any()):
                 raise InputError(
@@ -129,7 +132,7 @@ class LaterValueSaver:
             return call.run, moment
         # Ids that have only just passed are those of the newest run, even if an earlier run had them too.
         have_passed = len(keys) < MOST_KEYS_SHOWN and ids.have(keys, frame - reach).all()
-        return ids.run if have_passed or moment.is_recent else None, moment
+        return ids.run if have_passed or come_round else None, moment
 
     async def _newest_run(self) -> int:
         asked_at, newest = self._host.now(), await self._logs.newest_saved()

@@ -58,19 +58,19 @@ class Survey:
             if logs.host.now() > began + WORK_FOR_S:
                 break
 
-    def map(self, bins: Sequence[int | Bins], tolerances: Sequence[float], now: float) -> ShotMap:
+    def map(self, bins: Sequence[int | Bins], now: float) -> ShotMap:
         """Raises `InputError` if there would be too many cells."""
         pieces = [it.columns for it in self._stretches.values() if it.columns]
         beam, hit, refined, indexed = (_joined(pieces, name, bool) for name in _COUNTED)
         values = [_joined(pieces, name, float) for name in self._names]
         known = np.logical_and.reduce([np.isfinite(it) for it in values])
         axes = [
-            bins_over(numbers[known], it, tolerance, with_gaps=len(bins) > 1) if isinstance(it, int) else it
-            for it, numbers, tolerance in zip(bins, values, tolerances, strict=True)
+            bins_over(numbers[known], it, with_gaps=len(bins) > 1) if isinstance(it, int) else it
+            for it, numbers in zip(bins, values, strict=True)
         ]
         cells, n_cells, inside = np.zeros(len(known), np.int64), 1, known.copy()
-        for axis, numbers, tolerance in zip(axes, values, tolerances, strict=True):
-            places = axis.places(numbers, tolerance)
+        for axis, numbers in zip(axes, values, strict=True):
+            places = axis.places(numbers)
             cells, n_cells, inside = (
                 cells + places * n_cells,
                 n_cells * len(axis.centres),

@@ -7,6 +7,7 @@ a counter comes round. Then a value goes to the burst that was near the newest f
 import asyncio
 import zlib
 from collections.abc import Iterable
+from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ from beamloop.storage.streams import of_streams, stream_kind
 BLOCK_FRAMES = 4096
 BATCHES_AT_ONCE = 4096
 RUNS_KEPT = 16
+PACE_FRAMES = 256
 _ENTRY = np.dtype([("frame", "<i8"), ("turn", "<i8"), ("id", "<i8")])
 
 
@@ -143,6 +145,38 @@ class _Block(NamedTuple):
         return np.ascontiguousarray(steps.cumsum(axis=1).T).view(_ENTRY).ravel()
 
 
+class Head(NamedTuple):
+    """A run's newest frame that has an id."""
+
+    frame: int
+    id: int
+    ids_a_frame: float
+    first_id: int
+    highest_id: int
+
+
+class Naming(NamedTuple):
+    """What the reader of some frames must know of all their run's ids."""
+
+    run: int
+    first_frame: int
+    bursts: Bursts | None
+
+    def meant(self, frames: Table, ids: Table, moment: Moment | None) -> tuple[Table, Table]:
+        """As `Bursts.meant`, for a call at a moment of any run."""
+        meant = sure = np.ones(len(frames), bool)
+        if self.bursts:
+            meant, sure = self.bursts.meant(
+                frames, ids, moment if moment and moment.run == self.run else None
+            )
+        if not moment or moment.due_from_frame is None:
+            return meant, sure
+        if moment.run == self.run:
+            return meant & (frames >= moment.due_from_frame), sure
+        # Ids that were due may be those of the next shots, with which a later run began.
+        return meant & (moment.run < self.run) & (frames <= self.first_frame + 2 * moment.reach_frames), sure
+
+
 class RunIds:
     """The pulse id of every saved frame of one run. It is never changed, so any thread may use it."""
 
@@ -156,9 +190,32 @@ class RunIds:
             entries = np.concatenate([it.entries() for it in rising])
             self.bursts = Bursts(entries["frame"], entries["id"])
 
+    @cached_property
+    def naming(self) -> Naming:
+        return Naming(self.run, int(self._first["frame"]) if self._blocks else 0, self.bursts)
+
+    @cached_property
+    def head(self) -> Head | None:
+        if not self._blocks:
+            return None
+        newest = np.concatenate([it.entries() for it in [*self._blocks.values()][-2:]])
+        # Most pairs of frames that lie this far apart have neither a stray id nor a round's end between them.
+        frames, ids, lag = newest["frame"], newest["id"], min(len(newest) // 4 + 1, PACE_FRAMES)
+        paces = (ids[lag:] - ids[:-lag]) / (frames[lag:] - frames[:-lag])
+        pace = float(np.median(paces)) if len(paces) else 0.0
+        highest = max(it.highest for it in self._blocks.values())
+        return Head(int(frames[-1]), int(ids[-1]), pace, int(self._first["id"]), highest)
+
     @property
-    def last_frame(self) -> int | None:
-        return int(self._blocks[max(self._blocks)].entries()["frame"][-1]) if self._blocks else None
+    def _first(self) -> Table:
+        return next(iter(self._blocks.values())).entries()[0]  # type: ignore[no-any-return]
+
+    def count_unclear(self, ids: Table, moment: Moment) -> int:
+        """How many of these distinct ids may name several shots, or one other than that which is due."""
+        repeated = self.bursts.count_unclear(ids, moment) if self.bursts else 0
+        if not moment.due_from_frame:
+            return repeated
+        return max(repeated, int(np.count_nonzero(self.have(ids) & ~self.have(ids, moment.due_from_frame))))
 
     def have(self, ids: Table, first_frame: int = 0) -> Table:
         """Which of these ids some frame from this one on has."""

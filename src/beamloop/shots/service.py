@@ -153,9 +153,7 @@ class Shots:
                 raise InputError(f"No value is called {name!r}. A map can go by {', '.join(known)}.")
         async with self._map_turn:
             await (survey := self._survey(key)).update(self._map_logs, epochs)
-            knobs = self._cluster.instrument.knobs
-            tolerances = [knobs[it].tolerance if it in knobs else 0.0 for it in names]
-            return await self._host.offload(survey.map, parsed, tolerances, self._host.now())
+            return await self._host.offload(survey.map, parsed, self._host.now())
 
     def _survey(self, key: SurveyKey) -> Survey:
         """It is kept for a while after its last use."""

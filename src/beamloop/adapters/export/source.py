@@ -251,8 +251,8 @@ class Source:
         pulse_ids = values.pulse_ids(every)
         held = await self.locate_later_values(part, pulse_ids)
         later_values = await self._ranges.read(held, lambda lot: values.add(lot.records))
-        bursts = (
-            (await self._run_ids.of(part.epoch.run, self._ranges)).bursts if values.go_by_pulse_id() else None
+        naming = (
+            (await self._run_ids.of(part.epoch.run, self._ranges)).naming if values.go_by_pulse_id() else None
         )
         self._note_gaps()
         valued = np.union1d(frames["row"]["frame"], numbers)
@@ -270,7 +270,7 @@ class Source:
             frames.compress(alone),
             winners.spares,
             valued,
-            {name: column[places] for name, column in values.of(every, self.cluster.values, bursts).items()},
+            {name: column[places] for name, column in values.of(every, self.cluster.values, naming).items()},
             later_values,
             pulse_ids,
         )

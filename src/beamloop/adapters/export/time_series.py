@@ -83,6 +83,7 @@ class _File:
     starts: Table  # Of all its crystals' reflections, and then their end.
     places: Table  # Among all its crystals.
     fields: dict[str, Table]  # One element for each of `places`.
+    values: set[str]  # The names of those that are the shots' own values.
 
     def read(self, chosen: Table) -> Iterator[tuple[Table, Intensities]]:
         """The crystals at these rising indices of `places`, a few at a time, with their indices."""
@@ -110,7 +111,9 @@ def merge_groups(
         for path, (folder, events) in _events_in(data_sets).items()
     ]
     fields = {name: np.concatenate([it.fields[name] for it in files]) for name in files[0].fields}
-    numbers, names, edges = _groups_of(fields, grouping, dark_name, last)
+    # A shot's own value is no knob's reading, though it may have that name.
+    tolerances = {it: 0.0 if it in files[0].values else last.tolerance(it) for it in fields}
+    numbers, names, edges = _groups_of(fields, grouping, dark_name, tolerances)
     for name in stage:
         timed = (numbers != 0) & np.isfinite(fields[grouping.by])  # Also beyond the bins.
         _require_following(fields[grouping.by][timed], fields[name][timed], grouping.by, name)
@@ -151,7 +154,7 @@ def merge_groups(
 
 
 def _groups_of(
-    fields: dict[str, Table], grouping: Grouping, dark_name: str, facts: _Facts
+    fields: dict[str, Table], grouping: Grouping, dark_name: str, tolerances: dict[str, float]
 ) -> tuple[Table, list[str], list[tuple[float, float] | None]]:
     """Each crystal's group or -1, and the groups' names and edges. Group 0 is the dark, and may be empty."""
     tags, values = fields[TAG], fields[grouping.by]
@@ -162,7 +165,7 @@ def _groups_of(
         raise InputError(
             f"Say which of the tags {', '.join(known)} is dark, as in --dark {known[0]}, or --dark none."
         )
-    is_dark = _are_dark(fields[dark_name], grouping.dark, facts.tolerance(dark_name))
+    is_dark = _are_dark(fields[dark_name], grouping.dark, tolerances[dark_name])
     # A crystal of which nobody knows whether it is dark is in no group.
     is_lit = ~is_dark & (np.isin(tags, grouping.tags) if grouping.tags else tags != UNTAGGED)
     if dark_name != TAG and fields[dark_name].dtype.kind == "f":
@@ -175,7 +178,7 @@ def _groups_of(
         words = [re.sub(r"[^A-Za-z0-9_.+-]", "_", it)[:60] for it in labels.tolist()]
     else:
         is_lit &= np.isfinite(values)
-        bins, tolerance = parse_bins(grouping.bins), facts.tolerance(grouping.by)
+        bins, tolerance = parse_bins(grouping.bins), tolerances[grouping.by]
         bins = bins_over(values[is_lit], bins, tolerance) if isinstance(bins, int) else bins
         places, edges = bins.places(values, tolerance), [*pairwise(bins.edges.tolist())]
         words = next(
@@ -313,10 +316,10 @@ def _file(path: Path, events: list[int], names: set[str], knobs: dict[str, float
         owners = np.searchsorted(frames, crystals["frame"])
         places = np.flatnonzero(np.isin(owners, events) & (crystals["n_reflections"] > 0))
         fields = {name: _field(file, name, len(frames), knobs)[owners[places]] for name in names}
+        values = {name for name in names if f"{VALUES}/{name}" in file}
     starts = np.append(0, np.cumsum(crystals["n_reflections"], dtype=np.int64))
-    return _File(
-        path, starts, places, fields | {_RUN: crystals["run"][places], _FRAME: crystals["frame"][places]}
-    )
+    fields |= {_RUN: crystals["run"][places], _FRAME: crystals["frame"][places]}
+    return _File(path, starts, places, fields, values)
 
 
 def _field(file: Any, name: str, n_events: int, knobs: dict[str, float | str]) -> Table:
