@@ -1,6 +1,6 @@
 # N3141: a stop in an edge outage halted a later turn by hand
 
-**State.** Fixed, but for motor records after a restart of every agent that sent the halt.
+**State.** Fixed, but for motor records if the stop is decided by an agent that its halt did not reach.
 
 **Found by.** A model that tested 0.7.0 from outside, on its unchanged programs.
 
@@ -18,8 +18,10 @@ rejected or over, and halts nothing for their retries, which cures the rest of N
 **Test.** The last five tests of `control/halts`, and `a_cancel_that_a_standby_has_carried_out_leaves_a_later_turn_by_hand_alone`,
 which was an expected failure. The case `stop_in_an_edge_outage_halts_a_later_turn_by_hand` passes unchanged.
 
-**Cost.** A gateway hears of such a stop only as `halt for ID`. One that still runs 0.7.0 hears of it twice. An agent that
-restarts in the outage forgets which records have obeyed, and stops them again.
+**Cost.** A gateway hears of such a stop only as `halt for ID`. One that still runs 0.7.0 hears of it twice.
+
+**The second fix.** An agent that restarted in the outage forgot which records had obeyed. It now keeps that on its disk, with the undecided
+stops. The test is the case with restarts of `test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started`.
 
 **Changed test.** `control/seeded` required every accepted stop to reach the gateway under its own id, also after its halt. It now
 requires one of the two, and forbids both unless a move came between them. Records at rest still get the ordered stop, which

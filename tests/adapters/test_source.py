@@ -222,6 +222,14 @@ def test_plain_knobs_show_a_move_a_turn_by_hand_and_a_failure():
             PlainKnobs(config, functions)
 
 
+def test_a_stop_whose_function_fails_is_refused_once_the_other_knobs_are_stopped():
+    knobs, stopped = {"jet_um": KnobConfig((-9, 9)), "x_um": KnobConfig((-9, 9))}, threading.Event()
+    functions = {"jet_um": (float, print, [].pop), "x_um": (float, print, stopped.set)}
+    with pytest.raises(Refused, match="stops jet_um has failed with IndexError"):
+        PlainKnobs(InstrumentConfig("a:1", "a:1", knobs), functions).stop("command")
+    assert stopped.is_set()
+
+
 @pytest.mark.parametrize("absence", ["of the agent", "of the getter", "none"])
 def test_a_stamp_vouches_only_for_time_in_which_the_knob_was_seen_at_rest(absence):
     world, position = World(0), [0.0]

@@ -369,7 +369,8 @@ def test_a_stop_that_was_halted_for_in_an_edge_outage_leaves_a_later_turn_by_han
     bench.run(story)
 
 
-def test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started(monkeypatch):
+@pytest.mark.parametrize("restarted", [[], ["agent0", "agent1"]], ids=len)
+def test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started(restarted, monkeypatch):
     bench, edges = bench_with_records(monkeypatch, x_mm="m", y_mm="n"), ["edge0", "edge1", "edge2"]
 
     async def story():
@@ -381,11 +382,31 @@ def test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started(
         assert set(bench.written) == {("m.STOP", 1)}
         bench.written.clear()
         bench.fields["n.DMOV"] = 0
-        for name in edges:
+        for name in restarted:
+            bench.world.kill(name)
+        for name in *restarted, *edges:
             bench.world.start(name)
         await asyncio.sleep(15)
         assert (await bench.decision("stop")).reply.status == "accepted"
         assert ("n.STOP", 1) not in bench.written
+
+    bench.run(story)
+
+
+def test_a_stop_reaches_a_record_that_got_the_moves_target_only_after_a_standby_found_it_at_rest(monkeypatch):
+    bench = bench_with_records(monkeypatch, x_mm="m")
+
+    async def story():
+        await bench.send(id="move", set={"x_mm": 5.0})
+        await bench.until(lambda: ("m.VAL", 5.0) in bench.written)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        bench.fields |= {"m.VAL": 0.0, "m.LVAL": 0.0, "m.RBV": 0.0, "m.DMOV": 1}  # The write is on its way.
+        await bench.send(id="stop", stop=True)
+        bench.fields |= {"m.VAL": 5.0, "m.LVAL": 5.0, "m.DMOV": 0}
+        bench.written.clear()
+        bench.world.start("store0")
+        await bench.until(lambda: ("m.STOP", 1) in bench.written, 15)
 
     bench.run(story)
 

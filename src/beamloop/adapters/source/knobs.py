@@ -90,11 +90,15 @@ class PlainKnobs:
         self.stop_knobs(command, self._functions)
 
     def stop_knobs(self, command: str, knobs: Collection[str]) -> None:
-        for name in self._functions.keys() & knobs:
+        failures = []
+        for name in sorted(self._functions.keys() & knobs):
             try:
                 self._functions[name].stop()
-            except Exception:  # The others must still be stopped.
+            except Exception as error:  # The others must still be stopped.
                 log.exception("the function that stops %s has failed", name)
+                failures.append(f"The function that stops {name} has failed with {error!r}.")
+        if failures:
+            raise Refused(" ".join(failures))
 
     def _position_of(self, name: str) -> float | str:
         try:

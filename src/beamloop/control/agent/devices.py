@@ -55,7 +55,7 @@ class Devices:
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
         # By knob: the ids of the newest stops that its motor record has obeyed.
-        self._halted = {name: deque[str]([], HALTS_KEPT) for name, knob in config.knobs.items() if knob.pv}
+        self.halted = {name: deque[str]([], HALTS_KEPT) for name, knob in config.knobs.items() if knob.pv}
 
     @asynccontextmanager
     async def connected(self) -> AsyncIterator[None]:
@@ -157,20 +157,28 @@ class Devices:
         earlier: Stopping | None,
         note: NoteStopping,
         confirm_write: ConfirmWrite,
+        stopped: Setting,
     ) -> None:
-        """A stop acts once. A record that has obeyed it as a halt, and moves now, was started by somebody else."""
+        """A stop acts once. A record that has obeyed it as a halt, and moves now, was started by somebody else.
+
+        That is unless it heads for a target of the `stopped` move, which may have reached it only after the halt.
+        """
 
         async def is_due(epics: EpicsMotors, name: str) -> bool:
             with suppress(BeamloopError):
-                if order.command in self._halted[name]:
-                    return await epics.record(name).heading_for() is None
+                if order.command in self.halted[name]:
+                    target, tolerance = (
+                        await epics.record(name).heading_for(),
+                        self._config.knobs[name].tolerance,
+                    )
+                    return target is None or same_position(target, stopped.get(name, math.nan), tolerance)
             return True
 
-        wanted = [name for name in self._halted if name in order.only or not order.only]
+        wanted = [name for name in self.halted if name in order.only or not order.only]
         if not (epics := self._epics):
             return
         due = wanted
-        if any(order.command in self._halted[name] for name in wanted):
+        if any(order.command in self.halted[name] for name in wanted):
             due = list(compress(wanted, await asyncio.gather(*(is_due(epics, it) for it in wanted))))
         if due:
             await epics.stop(order.step, confirm_leadership, earlier, note, due, confirm_write)
@@ -212,7 +220,7 @@ class Devices:
         self, command: str, only: tuple[str, ...], confirm_leadership: ConfirmLeadership, move: Order | None
     ) -> None:
         async def halt_record(name: str) -> None:
-            if self._epics and command not in self._halted[name] and (name in only or not only):
+            if self._epics and command not in self.halted[name] and (name in only or not only):
                 record, may_overtake = self._epics.record(name), self.has_move_in_flight()
                 tolerance = self._config.knobs[name].tolerance
                 if move and not same_position(
@@ -221,9 +229,9 @@ class Devices:
                     return
                 await record.halt(lambda _: confirm_leadership())
                 if not may_overtake:
-                    self._halted[name].append(command)
+                    self.halted[name].append(command)
 
-        await tell_each(*map(halt_record, self._halted))
+        await tell_each(*map(halt_record, self.halted))
 
     async def _read_images(self, channels: Channels, name: str) -> int | None:
         """Series must get their runs without it, or no frame could be saved."""

@@ -4,8 +4,8 @@ Nothing fences such a halt, and a late one must not hit a later move. So its sen
 and quotes that. A halt that has lain in a network or in a paused process is then too old, and is dropped.
 
 The agent then sees the stop decided, even if its sender gives up. Until then it decides no move, and sends none.
-It may restart in the outage, so it keeps those stops on its disk. It also keeps the move that the store last showed
-under way, for a stop of that move alone.
+It may restart in the outage, so it keeps those stops on its disk, with the motor records that have obeyed them. It also
+keeps the move that the store last showed under way, for a stop of that move alone.
 """
 
 import asyncio
@@ -38,6 +38,7 @@ RIVALS_ANSWER_WITHIN_S = 0.25
 class _Kept(msgspec.Struct, frozen=True):
     stops: tuple[SubmitCommand, ...] = ()
     move: Order | None = None
+    halted: dict[str, tuple[str, ...]] = {}  # As `Devices.halted`.
 
 
 class Halting:
@@ -53,6 +54,8 @@ class Halting:
             self._kept = decode_file(host.disk.read(FILE), _Kept())
         self.undecided = {it.command.id: it for it in self._kept.stops}
         self._move = self._kept.move
+        for knob, stops in devices.halted.items():
+            stops.extend(self._kept.halted.get(knob, ()))
         self._spent = deque[str](
             [], MAX_WAITING_COMMANDS
         )  # Stops that the store has shown as rejected or over.
@@ -81,7 +84,8 @@ class Halting:
         while True:
             await self._has_changed.wait()
             self._has_changed.clear()
-            if (kept := _Kept(tuple(self.undecided.values()), self._move)) != self._kept:
+            halted = {knob: tuple(stops) for knob, stops in self._devices.halted.items() if stops}
+            if (kept := _Kept(tuple(self.undecided.values()), self._move, halted)) != self._kept:
                 try:
                     await self._host.offload(self._host.disk.replace, FILE, encode_line(kept))
                     self._kept = kept
@@ -122,9 +126,12 @@ class Halting:
             move = await self._under_way(command_id)
             only = tuple(move.targets)
         self._keep(stop)
-        await self._devices.halt(
-            request.stop.id, only, confirm_leadership, move, or_all=request.stop.only is None
-        )
+        try:
+            await self._devices.halt(
+                request.stop.id, only, confirm_leadership, move, or_all=request.stop.only is None
+            )
+        finally:
+            self._has_changed.set()
         return Done()
 
     def _keep(self, stop: SubmitCommand) -> None:

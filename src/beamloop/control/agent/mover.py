@@ -230,10 +230,10 @@ class Mover:
             confirm_leadership = partial(
                 self._confirm_or_halt, order, earlier.left if earlier else order.only
             )
-            note = partial(self._note_told, order)
+            note, stopped = partial(self._note_told, order), head.motion.targets if head.motion else {}
             try:
                 await self._devices.stop_records(
-                    order, confirm_leadership, earlier, note, partial(self._confirm_stop, order)
+                    order, confirm_leadership, earlier, note, partial(self._confirm_stop, order), stopped
                 )
             finally:
                 self._sequencer.on_unblocked(head.agent, self._host.now())
