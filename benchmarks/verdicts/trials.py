@@ -57,6 +57,7 @@ class Row:
         True,
     )  # The settings whose moves upset the jet. True is the new one.
     declared_s: float | None = 0.0  # The knob's `upset_s`.
+    touches_jet: bool = False  # The knob is of the kind `jet`. That matters only if it declares 0.
     earlier_moves: int = 0  # To and fro between the two settings, in the shift before the trial.
 
 
@@ -155,7 +156,7 @@ def wait_s_of(row: Row) -> float:
 def run_trial(design: Callable, row: Row, seed: int, number: int, *, quick: bool = False) -> Outcome:
     beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
     request, wait_s = TrialRequest("benchmark", 0, quick=quick), wait_s_of(row)
-    trial = design(request, VerdictConfig(), Random(seed * 1_000_003 + number))
+    trial = design(request, VerdictConfig(), Random(seed * 1_000_003 + number), touches_jet=row.touches_jet)
     truth = "same" if beam.factor == 1 else "better" if beam.factor > 1 else "worse"
     untrue = {"better", "worse"} - {truth}
     unread = deque()
@@ -232,7 +233,7 @@ def rows(traces: list[Path]) -> list[Row]:
     knobs = {
         "undeclared": {"declared_s": None},
         "after 50 moves": {"declared_s": None, "earlier_moves": 50},
-        "declares 0": {"declared_s": 0.0},
+        "declares 0": {"declared_s": 0.0, "touches_jet": True},
         "declares 0.3 s": {"declared_s": 0.3},
         "declares 1.2 s": {"declared_s": 1.2},
         "declares 1.2 s and has made 50 moves": {"declared_s": 1.2, "earlier_moves": 50},

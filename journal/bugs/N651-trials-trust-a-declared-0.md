@@ -1,6 +1,6 @@
 # N651: trials trust a declared `upset_s = 0`
 
-**State.** Open.
+**State.** Fixed for knobs of the kind `jet`. A wrong `kind` is still believed.
 
 **Found by.** A model that ran the trial benchmark: see [upsets in trials](../upsets-in-trials.md).
 
@@ -41,4 +41,17 @@ For the last two that is little better than a coin, so it was not built. The dem
 A third cure was weighed and not built: believe 0 on a knob of the kind `jet` only once it has been measured. Every cluster file that declares 0 would get trials twenty times as long.
 One outside case that must pass needs 12 stays within 20 s of such a knob, and eleven more run trials on one. The same error would remain under a wrong `kind`.
 
-**Test.** The expected failure `tests/verdicts/test_quick_trials.py::test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change`.
+**Fix.** The third column of the first table. A knob of the kind `jet` that declares 0 is spared the waits, but its answer needs the confirming turns.
+Its first stays are as quick as before, so the outside case that needs 12 of them within 20 s is not touched. A confirming turn lasts at least 2 s, since each costs a fit.
+
+| Quick trials in virtual time, with the default limit | Trials | Now |
+|---|---|---|
+| Wrong: down 20%, back over 2 s; down 20% for 3 s; down 30%, back over 30 s; halved, back over 0.1 s | 40 each | None |
+| Wrong: halved, back over 1 or 3 s; halved for 3 s | 60 each | None |
+| Twofold on a calm jet: named, and the median | 40 | 100%, 77 s |
+| A real 20% | 40 | 90%, 172 s. It was 100%, 11 s |
+
+**Cost.** Those times. The simulator knows that its own knobs with `upset_s = 0` make no upset, so it gives them the kind `timing`, and the demo's trials are as quick as before. Two fixtures of the API's tests do the same.
+
+**Test.** `test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change` in `tests/verdicts/test_quick_trials.py`, which was an expected failure, and the case with 0 of
+`test_the_end_of_an_upset_that_outlasts_the_wait_decides_nothing` in `tests/api/test_trial_runner.py`.

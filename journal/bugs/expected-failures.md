@@ -82,7 +82,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N675](N675-a-random-loss-hides-a-change.md) | `verdicts/open_limits::slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible` |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | `verdicts/ordinary_changes::changes_of_a_calm_jet_are_called_once_ten_moves_have_been_calm` |
 | [N666](N666-the-table-of-false-verdicts-was-old.md) | `verdicts/published_figures::the_share_of_false_verdicts_rests_on_a_thousand_moves_of_each_jet` |
-| [N651](N651-trials-trust-a-declared-0.md) | `verdicts/quick_trials::an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change` |
 | [N664](N664-long-upsets-are-learnt-late.md) | `verdicts/same_frames::an_upset_of_over_half_a_minute_is_learnt_from_one_move` |
 | [N665](N665-a-step-during-a-move.md) | `verdicts/same_frames::a_step_of_the_jet_during_a_move_is_not_put_down_to_it` |
 | [N667](N667-so-far-at-the-end-of-an-upset.md) | `verdicts/same_frames::the_end_of_a_long_first_upset_is_not_stated_of_the_next_move` |
@@ -108,7 +107,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3041](N3041-conditions-that-stay.md) | `api/conditions::a_loss_that_has_been_acknowledged_asks_for_no_more_action` |
 | [N3042](N3042-noise-as-hits.md) | `api/conditions::a_threshold_that_makes_hits_of_noise_needs_attention` |
 | [N3211](N3211-the-demo-cannot-show-jet-off.md) | `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` |
-| [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | `verdicts/waits_of_earlier_moves::a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behind_its_upset` |
 | [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::faulty_pixels_below_zero_lift_no_others` |
 | [N3554](N3554-a-shadow-passed-for-a-fall.md) | `science/drifted_pedestal::whole_photons_of_a_module_s_drift_are_taken_off_and_flagged` |
 | [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | `api/losses::a_loss_that_release_0_7_0_told_in_full_stays_acknowledged` |

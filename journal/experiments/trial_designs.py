@@ -61,8 +61,8 @@ class CoinTest(RatioTest):
 class Coins(Alternation):
     """A coin for every stay, which needs a third fewer moves."""
 
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
         self._yields, self._resolutions = CoinTest(YIELD_RISK, 0.1), CoinTest(RESOLUTION_RISK, 0.02)
 
     def next_turn(self, *progress):
@@ -87,8 +87,8 @@ class PlainTest(RatioTest):
 class Plain(Alternation):
     """The randomisation test alone, with no allowance for a setting that is rougher."""
 
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
         self._yields, self._resolutions = PlainTest(YIELD_RISK, 0.1), PlainTest(RESOLUTION_RISK, 0.02)
 
 

@@ -21,7 +21,7 @@ from beamloop.net.real import RealHost
 from tests.api.support import Beamline, free_address, make_result, make_verdict, wait_until, writes_for
 
 KNOBS = {
-    "jet_um": KnobConfig((-200.0, 200.0), upset_s=0.0),  # Otherwise a trial waits 4.5 s after each move.
+    "jet_um": KnobConfig((-200.0, 200.0), upset_s=0.0, kind="timing"),  # Otherwise a trial takes minutes.
     "dilution": KnobConfig((0.5, 64.0), lag_s=0.0),
     "nozzle_um": KnobConfig((10.0, 200.0), manual=True, start=50.0),
     "well": KnobConfig(),

@@ -54,8 +54,10 @@ class Ledger:
 class TrialBench(Bench):
     """One API process, and a client that holds whichever trial runs."""
 
-    def __init__(self, upset_s=0.0, **options):
-        knobs = {"jet_um": KnobConfig((-200.0, 200.0), upset_s=upset_s)} | options.pop("more_knobs", {})
+    def __init__(self, upset_s=0.0, kind="timing", **options):
+        knobs = {"jet_um": KnobConfig((-200.0, 200.0), upset_s=upset_s, kind=kind)} | options.pop(
+            "more_knobs", {}
+        )
         super().__init__(more_knobs=knobs, **options)
         self.ledger = Ledger(self)
 
@@ -550,7 +552,7 @@ def test_frames_within_a_knobs_long_upset_do_not_count():
 
 def trial_with_an_upset(declared_s, upset_s, upset_at, early, late, moves=(), **limits):
     """The hits at one setting are `early` for `upset_s` after each move, and then `late`. The other always has 100."""
-    bench = TrialBench(declared_s, agents=1, edges=2)
+    bench = TrialBench(declared_s, None, agents=1, edges=2)
     grid = Grid.at(bench.cluster.detector.rate_hz)
 
     async def ask(query, _):
@@ -593,7 +595,7 @@ def test_an_upset_in_one_direction_decides_nothing(quick, declared_s, upset_s, u
 
 
 @pytest.mark.parametrize("quick", [True, False])
-@pytest.mark.parametrize(("declared_s", "upset_s"), [(None, 4.2), (4.0, 5.0)])
+@pytest.mark.parametrize(("declared_s", "upset_s"), [(None, 4.2), (4.0, 5.0), (0.0, 3.0)])
 def test_the_end_of_an_upset_that_outlasts_the_wait_decides_nothing(quick, declared_s, upset_s):
     trial = trial_with_an_upset(declared_s, upset_s, 0.0, 50, 100, quick=quick, max_seconds=180)
     assert (trial.ending, trial.kept) == ("limit", "old")

@@ -167,10 +167,14 @@ def test_long_stays_confirm_a_twofold_change_within_the_default_limit():
     assert np.mean([run_trial(Alternation, row, 7, n).right for n in range(60)]) >= 0.95
 
 
-@pytest.mark.xfail(strict=True, reason="A knob that declares upset_s = 0 gets no waits and no long stays.")
 def test_an_upset_that_was_declared_impossible_is_seldom_taken_for_a_change():
     row = ROWS["declares 0, to old only, down 20%, back over 2 s"]
     assert np.mean([run_trial(Alternation, row, 7, n, quick=True).untrue for n in range(20)]) <= 0.05
+
+
+def test_a_knob_that_touches_the_jet_but_declares_no_upset_still_gets_its_answer():
+    row = ROWS["declares 0, calm: twofold"]
+    assert all(run_trial(Alternation, row, 7, n).right for n in range(10))
 
 
 def test_a_deep_upset_that_holds_for_twelve_seconds_is_seldom_taken_for_a_change():

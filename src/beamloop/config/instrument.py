@@ -148,8 +148,13 @@ def _acts_at_once(name: str, knob: KnobConfig) -> bool:
     return knob.kind == "detector" or usual_kind(name) != "jet" or bool(_PROMPT_KNOB.fullmatch(name.lower()))
 
 
+def touches_the_jet(name: str, knob: KnobConfig) -> bool:
+    """By its kind, whatever its `upset_s` says."""
+    return (knob.kind or usual_kind(name)) == "jet"
+
+
 def _with_upset_of_its_kind(name: str, knob: KnobConfig) -> KnobConfig:
-    is_harmless = knob.upset_s is None and (knob.kind or usual_kind(name)) != "jet"
+    is_harmless = knob.upset_s is None and not touches_the_jet(name, knob)
     return msgspec.structs.replace(knob, upset_s=0.0) if is_harmless else knob
 
 

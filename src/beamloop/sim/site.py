@@ -18,7 +18,7 @@ from beamloop.config.cluster import Cluster, Node, Role
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import write_cluster
 from beamloop.config.indexing import IndexingConfig
-from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig, KnobKind, StoreConfig
 from beamloop.deploy.layout import WORKERS_PER_BROKER, local_nodes
 from beamloop.science.geometry import Geometry
 from beamloop.sim.beamline.lane import TICK_S
@@ -107,9 +107,10 @@ def write_site(
             photon_energy_ev=sensor.photon_ev,
         )
     upset_s = instrument.upset_s if instrument.upset_s >= 0 else None
+    kind: KnobKind | None = "timing" if upset_s == 0 else None  # So that trials believe it too.
     # The simulated gateway announces the lag of each move, so no knob has one of its own.
     knobs = {
-        knob: KnobConfig(getattr(instrument.limits, knob, None), lag_s=0.0, upset_s=upset_s)
+        knob: KnobConfig(getattr(instrument.limits, knob, None), lag_s=0.0, upset_s=upset_s, kind=kind)
         for knob in starting_knobs(scenario)
     }
     cluster = Cluster(

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from beamloop.api.services import Services
 from beamloop.api.trials.trial_runner import POLL_S, UNCONFIRMED, Ended, LastMove, TrialRunner
+from beamloop.config.instrument import touches_the_jet
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.judging.kept_moves import stored_memory
@@ -42,7 +43,11 @@ class Turns:
         self._gaps_s: list[float] = []  # From the end of a stay to the start of the next, across a move.
         self._unread: deque[_Unread] = deque()
         self._wait_s = 0.0
-        self._alternation = Alternation(self._request, services.cluster.verdicts, self._host.random)
+        knobs = services.cluster.instrument.knobs
+        touches_jet = any(touches_the_jet(it, knobs[it]) for it in runner.trial.new if it in knobs)
+        self._alternation = Alternation(
+            self._request, services.cluster.verdicts, self._host.random, touches_jet=touches_jet
+        )
 
     async def steer(self) -> NoReturn:
         runner, grid, at_new = self._runner, self._grid, False

@@ -7,7 +7,7 @@ little about a move of another size or direction.
 A trial adds up many moves, so it is misled by upsets that are too small or too brief for a verdict to notice, if they
 differ between the two directions. Earlier moves cannot rule those out, since one that fades slowly hardly shows within
 a stay. Nor does a short declared length, since a smooth upset has a tail that nobody sees in one move. So a trial
-always waits, unless the knob declares 0, which says that it cannot upset the jet at all.
+always waits, unless the knob declares 0. Even then it fears slow upsets, if the knob is of the kind `jet`.
 
 journal/upsets-by-knob.md and journal/upsets-in-trials.md give the reasons for the constants.
 """

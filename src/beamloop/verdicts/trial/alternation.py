@@ -12,6 +12,7 @@ Which setting gave more during the trial is a statement of its own, with a risk 
 An upset that follows the moves in one direction only would look like a change. So a stay begins only after a *wait*
 that outlasts a brief one. A slow one is ruled out by *confirming* turns: once the coins have an answer, the trial stays
 for long at each setting, until the difference has shown that it does not fade. Those turns can never make an answer.
+They rule out a brief upset too, so a knob that touches the jet gets them even if it declares that it needs no wait.
 """
 
 import math
@@ -43,6 +44,7 @@ FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
 ONE_SIDED_SHARE = 0.25
 # A bet multiplies wealth by at most 1.95, and the lowest bar is 2 / 0.05 = 40. Five bets reach 28, and six 55.
 FEWEST_PAIRS = 6
+CONFIRMING_TURN_S = 2.0  # With its wait and move. Shorter ones tell no more, and each costs a fit.
 ENOUGH_SAMPLED = 100
 LEAST_USABLE_SHARE = 0.1  # A test leaves a pair out if it takes in less of a stay.
 NOTABLE_SHARE = 0.1
@@ -69,7 +71,11 @@ class _Readings(NamedTuple):
 class Alternation:
     """Plans the turns of one trial, in pairs, and judges the stays that they give."""
 
-    def __init__(self, request: TrialRequest, config: VerdictConfig, random: Random) -> None:
+    def __init__(
+        self, request: TrialRequest, config: VerdictConfig, random: Random, *, touches_jet: bool = False
+    ) -> None:
+        """The answer on a knob that `touches_jet` needs confirming turns, even if its stays have no wait."""
+        self._touches_jet = touches_jet
         self._request, self._config, self._random = request, config, random
         self._yields = RatioTest(YIELD_RISK, 0.1)
         self._yields_with_dropouts = RatioTest(WITH_DROPOUTS_RISK, 0.1)
@@ -106,6 +112,8 @@ class Alternation:
         if self._wait_s and self._yields.is_one_sided and not self._is_withheld:
             wanted_s *= ONE_SIDED_SHARE
         stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
+        if self._is_withheld:
+            stay_s = max(stay_s, CONFIRMING_TURN_S - gap_s)
         fitting = int((limit_s - elapsed_s - self._move_s) / (gap_s + stay_s))
         if moves + 3 > self._request.max_moves or fitting < 2 or least_time_s(gap_s) > limit_s:
             return []
@@ -144,7 +152,7 @@ class Alternation:
         for part, length_s in (wait, self._wait_s), (stay, turn.stay_s):
             middle_s = self._time_s + length_s / 2
             # The trial does not know when the move before its first was made.
-            if wait and part and self._moved_s is not None:
+            if self._fears_upsets and part and self._moved_s is not None:
                 moment = Moment(turn.is_new, middle_s, middle_s - self._moved_s, length_s)
                 for fading, reading in zip(self._fadings, _readings_of_one(part), strict=True):
                     if reading:
@@ -152,9 +160,13 @@ class Alternation:
             self._time_s += length_s
         self._held_s[turn.is_new] = max(self._held_s[turn.is_new], self._time_s - (self._moved_s or 0.0))
 
+    @property
+    def _fears_upsets(self) -> bool:
+        return self._touches_jet or self._wait_s > 0
+
     def _judge(self) -> None:
         of_yields, of_resolutions, with_dropouts = (
-            it.limits() if self._wait_s else None for it in self._fadings
+            it.limits() if self._fears_upsets else None for it in self._fadings
         )
         by_coins, counted, on_dropouts = self._yield_ratio()
         sharpness = self._resolutions.interval()
