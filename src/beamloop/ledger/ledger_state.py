@@ -20,7 +20,9 @@ from beamloop.ledger.counting.lane_watch import LaneWatch
 from beamloop.ledger.ingest.copy_places import CopyPlaces
 from beamloop.ledger.ingest.log_follower import LogFollower
 from beamloop.ledger.ingest.two_copy_quorum import TwoCopyQuorum
+from beamloop.ledger.judging.calculations import Calculations
 from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.judging.process import JudgingProcess
 from beamloop.ledger.publishing.advice_shown import AdviceShown
 from beamloop.ledger.publishing.published_high_water import Progress
 from beamloop.ledger.publishing.result_log import ResultLog
@@ -46,7 +48,12 @@ def _indexing_version(epoch_entries: EpochEntries) -> int:
 
 class LedgerState:
     def __init__(
-        self, host: Host, cluster: Cluster, reader: FrameClassifier, store: EpochStore | None = None
+        self,
+        host: Host,
+        cluster: Cluster,
+        reader: FrameClassifier,
+        store: EpochStore | None = None,
+        judging: JudgingProcess | None = None,
     ) -> None:
         store = store or EpochStore()
         self.map = EpochMap(cluster.detector.rate_hz)
@@ -54,7 +61,11 @@ class LedgerState:
         self.clock = CaptureClock()
         self.join = join = EpochJoin(Grid.at(cluster.detector.rate_hz), reader, store)
         self.judge = Judge(
-            join, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
+            join,
+            cluster.verdicts,
+            at_hutch=cluster.indexing.at_hutch,
+            knobs=cluster.instrument.knobs,
+            calculations=Calculations(judging),
         )
         join.columns.of(_indexing_version, np.int32)
         self.instrument = cluster.instrument

@@ -6,10 +6,8 @@ from the logs.
 """
 
 import asyncio
-import gc
 import logging
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing, nullcontext, suppress
-from functools import cache
 from typing import NoReturn
 
 import msgspec
@@ -35,6 +33,7 @@ from beamloop.ledger.indexing.indexing_watch import IndexingWatch, unavailable_a
 from beamloop.ledger.indexing.stored_hits import StoredHits
 from beamloop.ledger.judging import hutch_sample, verdict_state
 from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
+from beamloop.ledger.judging.process import JudgingProcess
 from beamloop.ledger.leading.ledger_leader import LedgerLeader
 from beamloop.ledger.leading.ledger_peers import LedgerPeers
 from beamloop.ledger.ledger_state import LedgerState
@@ -149,15 +148,8 @@ def _warm_up(detector: DetectorConfig) -> None:
             rows["status"], rows["n_crystals"], details["basis"] = Status.INDEXED, 1, np.eye(3)
         join.take(BatchId(0, 0), Records(kind, 0, rows, details))
     join.fold()
-    _warm_up_once()
-
-
-@cache
-def _warm_up_once() -> None:
-    verdict_state.warm_up()
     hutch_sample.compile_kernels()
-    # Loading the kernels leaves many objects, and each full collection would walk them for 20 ms.
-    gc.freeze()
+    verdict_state.warm_up()
 
 
 class Ledger:
@@ -181,7 +173,8 @@ class Ledger:
         self._store = store
         self._edge_log = edge_log
         self._high_water = high_water
-        self._ledger_state = ledger_state = LedgerState(host, cluster, reader, epochs)
+        self._judging = JudgingProcess(host, verdict_state.warm_up)
+        self._ledger_state = ledger_state = LedgerState(host, cluster, reader, epochs, self._judging)
         high_water.old_value = ledger_state.result_log.old_value
         ledger_state.join.columns.total(_conflicts)
         self._survey = LossRescan(host, cluster.nodes("edge"), ledger_state)
@@ -236,6 +229,7 @@ class Ledger:
             stack.callback(self._rivals.close)
             await stack.enter_async_context(host.listen(self._address, router))
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
+            tasks.create_task(self._judging.run())
             await self._moves.restore()
             await self._commissioned.restore()
             await self._keeper.restore(self._edge_log)
@@ -246,6 +240,7 @@ class Ledger:
             glimpsing.cancel()
             for work in (
                 self._history.run(),
+                ledger_state.judge.run(lambda: self._tenure.active),
                 ledger_state.following.run(),
                 ledger_state.map.follow(host, self._store, ledger_state.apply_map),
                 watch_for_losses(ledger_state, self._edge_log, self._survey),

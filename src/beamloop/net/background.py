@@ -46,9 +46,7 @@ class Background:
 
     async def __aexit__(self, *_: object) -> None:
         if self._child:
-            self._child.end()
-            with suppress(TimeoutError):  # On a full machine it may not even get the time to end.
-                await asyncio.wait_for(self._child.dismiss(), 1.0)
+            await self._child.aclose()
 
     @property
     def has_ended(self) -> bool:

@@ -27,11 +27,15 @@ _HEADER = struct.Struct("<BI")  # The kind of a request or reply, and the length
 _DONE, _ERROR = 0, 1  # An error holds a message. The child then ends.
 
 
-class Child:
-    """The parent's end. A subclass says what the child is called in messages, and what its end raises."""
+class ChildFailed(BeamloopError):
+    """The child has died, or its work has raised an exception."""
 
-    noun: ClassVar[str]
-    crashed: ClassVar[type[BeamloopError]]
+
+class Child:
+    """The parent's end. A subclass may say what the child is called in messages, and what its end raises."""
+
+    noun: ClassVar[str] = "child process"
+    crashed: ClassVar[type[BeamloopError]] = ChildFailed
 
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self._process = process
@@ -85,6 +89,12 @@ class Child:
             self._process.stdin.close()
         self._signal(signal.SIGINT)
         asyncio.get_running_loop().call_later(TIDY_UP_S, self._signal, signal.SIGKILL)
+
+    async def aclose(self) -> None:
+        """End it, and wait a moment for that. On a full machine it may not even get the time to end."""
+        self.end()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.dismiss(), 1.0)
 
     async def dismiss(self) -> None:
         if self._process.stdin:

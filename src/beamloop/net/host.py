@@ -142,6 +142,15 @@ class EarlierFolders(Protocol):
         """Sync changes to that experiment's nodes, if this one has a folder of it."""
 
 
+class Asked(Protocol):
+    """A child process, as its parent sees it."""
+
+    async def ask(self, kind: int, content: bytes) -> bytes:
+        """One request at a time. Raises `ChildFailed`. Unless this returns, the child is killed."""
+
+    async def aclose(self) -> None: ...
+
+
 Handler = Callable[[Connection], Awaitable[None]]
 Digest = Callable[[Packet], Packet]
 
@@ -182,6 +191,9 @@ class Host(Protocol):
 
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         """Like `offload`, for work that keeps a core busy. If it hangs, the caller can give up on it."""
+
+    async def start_child(self, module: str) -> Asked:
+        """A process that answers requests with the function which the module's `answerer()` gives. Raises `OSError`."""
 
     async def is_local(self, address: str) -> bool:
         """Whether host:port is on this machine. Nothing is sent to it."""

@@ -19,6 +19,7 @@ from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import is_host, split_address
 from beamloop.net import compiled, steps
 from beamloop.net.calls import running_background
+from beamloop.net.children import Child
 from beamloop.net.computing import compute
 from beamloop.net.core_claims import CoreClaims
 from beamloop.net.corruption import note_corruption
@@ -109,6 +110,9 @@ class RealHost:
 
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.wrap_future(compute(function, *arguments))
+
+    async def start_child(self, module: str) -> Child:
+        return await Child.start(module)
 
     def route(self, address: str) -> str:
         """Where to dial in order to reach `address`."""

@@ -94,6 +94,11 @@ def state(stay: Stay, befores: Iterable[Before], last: SoFar, metrics: Collectio
     return SoFar(*statements.values())
 
 
+def may_change(stay: Stay, last: SoFar) -> bool:
+    """Whether `state` has anything to work out."""
+    return stay.age_s <= (FOLLOWED_S if any(last[it].call in _SIGNS for it in FACTORS) else QUICK_S)
+
+
 def compile_so_far(stay: Stay) -> None:
     """Run the kernels of this module on any stay that has frames."""
     before = Before(evidence := stay.evidence, GAP_S)

@@ -20,7 +20,7 @@ from beamloop.verdicts.shift.best import EVIDENCE_WORK, Search, finish
 from beamloop.verdicts.shift.comparability import cell_name
 
 AT_ONCE_EPOCHS = 1500  # With more, a search would hold up results. So they name what the last one found.
-STEP_WORK, STEP_PAUSE_S = 2000, 0.02  # A step takes about 10 ms.
+STEP_WORK, STEP_PAUSE_S = 500, 0.005  # A step takes about 2.5 ms.
 LOOK_EVERY_S = 0.25
 LATELY_EPOCHS = 64
 TRIAL_EPOCHS = (
@@ -124,7 +124,7 @@ class BestSetting:
         if epoch_entries.epoch.number >= AT_ONCE_EPOCHS and not (
             self._is_searched_for(epoch_entries) and sample_of(epoch_entries) in self._found
         ):
-            await _in_steps(self._search(epoch_entries))
+            await in_steps(self._search(epoch_entries))
 
     def _is_searched_for(self, epoch_entries: EpochEntries) -> bool:
         return (
@@ -149,7 +149,7 @@ class BestSetting:
             self._found, self._known = {}, (None, None)
 
     async def _search_up_to(self, epoch_entries: EpochEntries) -> None:
-        best = await _in_steps(self._search(epoch_entries))
+        best = await in_steps(self._search(epoch_entries))
         if best != self._found.get(sample_of(epoch_entries)):
             self._join.touch(self.newest_steady_like(epoch_entries))
         self._found[sample_of(epoch_entries)] = best
@@ -194,7 +194,7 @@ class BestSetting:
             epochs.append(self._join.entries_by_epoch[number].epoch)
         return epochs
 
-    def so_far(self, epoch_entries: EpochEntries) -> int | None:
+    def so_far(self, epoch_entries: EpochEntries) -> Search:
         """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
         number = epoch_entries.epoch.number
         if (
@@ -210,12 +210,13 @@ class BestSetting:
         )
         if epoch_entries.epoch.end_frame is not None or self._known[0] != moment:
             if number >= AT_ONCE_EPOCHS:
-                self._wanted[sample_of(epoch_entries)] = epoch_entries
-            self._known = moment, self.up_to(epoch_entries)
+                self._wanted[sample_of(epoch_entries)], self._known = epoch_entries, (moment, None)
+            else:
+                self._known = moment, (yield from self._search(epoch_entries))
         return self._known[1] if number < AT_ONCE_EPOCHS else self._found.get(sample_of(epoch_entries))
 
 
-async def _in_steps(search: Search) -> int | None:
+async def in_steps(search: Search, pause_s: float = STEP_PAUSE_S) -> int | None:
     work = 0
     while True:
         try:
@@ -225,4 +226,4 @@ async def _in_steps(search: Search) -> int | None:
             return best
         if work >= STEP_WORK:
             work = 0
-            await asyncio.sleep(STEP_PAUSE_S)
+            await asyncio.sleep(pause_s)

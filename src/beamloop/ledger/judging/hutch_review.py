@@ -8,6 +8,7 @@ The hutch's outcomes are not records: they count towards no coverage, and their 
 """
 
 from collections.abc import Iterable, MutableMapping, Sequence
+from functools import partial
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -71,7 +72,13 @@ class HutchReview:
         store = store or EpochStore()
         self._centre = centre
         self._review = VerdictState(
-            centre.grid, config, self._new_sample, own_indexer=True, memory=centre.memory, store=store
+            centre.grid,
+            config,
+            self._new_sample,
+            own_indexer=True,
+            memory=centre.memory,
+            store=store,
+            calculations=centre.calculations,
         )
         self._samples: dict[int, HutchSample] = {}
         self._entries_by_epoch: dict[int, ExpiringEntries] = {}
@@ -88,6 +95,8 @@ class HutchReview:
         self._shown_from_here = store.numbers("shown from the hutch")
         self._restored: set[int] = set()  # Epochs whose sample is in a checkpoint, until their next update.
         self._oldest_sampled = 0
+        self._retiring: set[int] = set()  # They take in no more changes.
+        self._just_retired: set[int] = set()  # Since the last update.
 
     def update(self, entries_by_epoch: Iterable[tuple[ExpiringEntries, list[int]]]) -> list[int]:
         """Call it after the centre's review has had the same changes. Returns the epochs with news from here."""
@@ -102,6 +111,9 @@ class HutchReview:
             is_over = number < oldest and (
                 number not in self._centre.samples or epoch_entries.expired >= epoch_entries.captured
             )
+            if number in self._retiring:
+                self._unsettled.discard(number)
+                continue
             if number in self._retired or (
                 is_over and number not in self._samples and number not in self._restored
             ):
@@ -114,16 +126,34 @@ class HutchReview:
             if not self._review.is_current(number):
                 self._unsettled.add(number)
             elif is_over:
-                self._retire(number)
-        return sorted({*news, *overtaken})
+                self._retiring.add(number)
+                self._review.calculations.soon((self, number), partial(self._retire, number))
+        retired, self._just_retired = self._just_retired, set()
+        return sorted({*news, *overtaken, *retired})
+
+    @property
+    def review(self) -> VerdictState:
+        """Of the hutch's outcomes alone."""
+        return self._review
+
+    def prepare(self, number: int) -> None:
+        """Unless the centre's verdict on this epoch is shown, make both reviews' calculations in one request."""
+        last, reviews = self._shown.get(number), (self._centre, self._review)
+        if number not in self._samples or (last and last.indexer == "centre"):
+            return
+        together = self._centre.calculations.together
+        together(*(partial(review.evidence, number) for review in reviews))
+        if last and (against := self._centre.awaited_verdict(number).against) is not None:
+            self._review.uphold(number, last)
+            together(*(partial(review.verdict, number, against) for review in reviews))
 
     def forget(self, number: int) -> None:
         """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
         self._review.forget(number)
         for known in self._entries_by_epoch, self._samples, self._retired, self._tails, self._findings:
             known.pop(number, None)
-        self._restored.discard(number)
-        self._unsettled.discard(number)
+        for numbers in self._restored, self._unsettled, self._retiring:
+            numbers.discard(number)
         self._counts.rows(number + 1)[number] = 0
 
     def is_sampling(self, number: int) -> bool:
@@ -152,7 +182,8 @@ class HutchReview:
         self, number: int, frames: list[int], resolutions_a: Sequence[float | None], version: int = 0
     ) -> None:
         """As `HutchSample.note`. `version` is the indexing version that the hits came with."""
-        if frames and number in self._samples and version == self._review.version_of(number):
+        is_sampled = number in self._samples and number not in self._retiring
+        if frames and is_sampled and version == self._review.version_of(number):
             self._samples[number].note(frames, resolutions_a)
             self._unsettled.add(number)
 
@@ -306,7 +337,9 @@ class HutchReview:
         return [number for number in (current, self._centre.reference_of(current)) if number is not None]
 
     def _retire(self, number: int) -> None:
-        self._review.catch_up(number)
+        if number not in self._retiring:
+            return
+        self._review.settle(number)
         if findings := self.findings(number):
             self._retired[number] = self._ends(number), findings
             self._counts.rows(number + 1)[number] = findings.result.hits_sampled, findings.result.indexed
@@ -317,6 +350,8 @@ class HutchReview:
             del self._tails[min(self._tails)]
         self._review.retire(number)
         del self._entries_by_epoch[number], self._samples[number], self._findings[number]
+        self._retiring.remove(number)
+        self._just_retired.add(number)
 
     def _ends(self, number: int) -> _Ends:
         if (sample := self._samples.get(number)) is None:

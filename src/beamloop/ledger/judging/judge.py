@@ -4,9 +4,12 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
 """
 
+import asyncio
 import heapq
-from collections.abc import Container, Iterator, Mapping, MutableMapping
+from collections.abc import Callable, Container, Iterator, Mapping, MutableMapping
+from functools import partial
 from itertools import islice, takewhile
+from typing import NoReturn
 
 import msgspec
 import numpy as np
@@ -18,12 +21,13 @@ from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.counting.rules import answered_in, candidates_in
 from beamloop.ledger.judging.assessment import Assessment, Shown, remote_result
 from beamloop.ledger.judging.best_setting import BestSetting
+from beamloop.ledger.judging.calculations import ALL_EPOCHS, Calculations
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.sample import SampledEntries, pending_hits
 from beamloop.ledger.judging.tag_review import judged_tags
 from beamloop.ledger.judging.verdict_state import VerdictState
 from beamloop.model.records import Table
-from beamloop.model.results import IndexedRate, Result, TagResult, Verdict
+from beamloop.model.results import IndexedRate, Result, Site, TagResult, Verdict
 from beamloop.net.database import CheckpointDamaged
 from beamloop.verdicts.shift.knob_memory import KnobMemory
 
@@ -32,6 +36,7 @@ LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
 MOST_AWAKE = 100
 # Waking an epoch reads its pages. So many are woken at once, and more while they have few slices.
 LEAST_WAKES, MOST_WAKES, WAKE_SLICES = 2, 10, 1000
+WEIGH_ALL_EVERY_S = 2.0
 
 
 class _Saved(msgspec.Struct, frozen=True):
@@ -84,9 +89,13 @@ class Judge:
         *,
         at_hutch: bool = False,
         knobs: Mapping[str, KnobConfig] | None = None,
+        calculations: Calculations | None = None,
     ) -> None:
         tolerances = {name: knob.tolerance for name, knob in (knobs or {}).items()}
-        self.review = VerdictState(join.grid, config, memory=KnobMemory(knobs), store=join.store)
+        self.calculations = calculations or Calculations()
+        self.review = VerdictState(
+            join.grid, config, memory=KnobMemory(knobs), store=join.store, calculations=self.calculations
+        )
         self.review.resting = _Resting(join)
         self.hutch = HutchReview(self.review, config, join.store) if at_hutch else None
         self.best = BestSetting(join, self.review, self.hutch, tolerances)
@@ -106,7 +115,29 @@ class Judge:
         self._unjudged: set[int] = set()  # Epochs whose entries have changed since the review last saw them.
         self._restored: set[int] = set()
         self._loading: set[int] = set()  # Epochs whose review is waiting for pages.
-        self._pending: dict[int, int] = {}  # As last assessed.
+        self._pending: dict[int, int] = {}  # As last shown.
+        self._just_retired: set[int] = set()  # Since the last `note`.
+
+    async def run(self, is_assessed: Callable[[], bool]) -> NoReturn:
+        """Retires epochs. Unless it `is_assessed` anyway, it keeps evidence recent for checkpoints and a takeover."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.calculations.run())
+            while True:
+                await asyncio.sleep(WEIGH_ALL_EVERY_S)
+                if not is_assessed():
+                    await self.weigh_all(ALL_EPOCHS)
+
+    async def weigh_all(self, renews: Container[int] = ()) -> None:
+        """Make the evidence that it `lacks_evidence` for, and renew that of these epochs."""
+        parts = [review.weigh_all for review in self._reviews()]
+        await self.calculations.finish(partial(self.calculations.together, *parts), renews)
+
+    def lacks_evidence(self) -> bool:
+        """Whether a checkpoint would have to weigh on the spot."""
+        return any(review.lacks_evidence() for review in self._reviews())
+
+    def _reviews(self) -> list[VerdictState]:
+        return [self.review, *([self.hutch.review] if self.hutch else [])]
 
     def withhold(self) -> None:
         """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
@@ -187,11 +218,26 @@ class Judge:
         for number in sampled:
             if number in awake or number in self.withheld or number in stuck:
                 continue
-            if self._is_idle(epoch_entries := self._entries_by_epoch[number]):
-                self._retire(epoch_entries)
-                review.resting[number] = epoch_entries
-                self._join.touch(number)
+            if self._is_idle(self._entries_by_epoch[number]):
+                self.calculations.soon(("rest", number), partial(self._rest, number))
         self._active = set()
+
+    def _rest(self, number: int) -> None:
+        if self._is_in_step(number) and self._is_idle(epoch_entries := self._entries_by_epoch[number]):
+            self._retire(epoch_entries)
+            self.review.resting[number] = epoch_entries
+            self._join.touch(number)
+
+    def _retire_if_final(self, number: int) -> None:
+        if self._is_in_step(number) and (epoch_entries := self._entries_by_epoch[number]).final:
+            self._retire(epoch_entries)
+            self._just_retired.add(number)
+
+    def _is_in_step(self, number: int) -> bool:
+        """Whether it has a sample, with all of its entries."""
+        review = self.review
+        has_sample = number in review.samples and review.is_current(number)
+        return has_sample and not review.is_superseded(self._entries_by_epoch[number])
 
     def _is_idle(self, epoch_entries: EpochEntries) -> bool:
         number = epoch_entries.epoch.number
@@ -205,7 +251,7 @@ class Judge:
 
     def _retire(self, epoch_entries: EpochEntries) -> None:
         number = epoch_entries.epoch.number
-        self.review.catch_up(number)
+        self.review.settle(number)
         self.retired[number] = self.assess(epoch_entries)
         self.review.retire(number)
         self._pending.pop(number)
@@ -235,19 +281,21 @@ class Judge:
     def _first_of_verdict(self) -> int:
         return self.review.reference_of(self.review.current) or 0
 
-    def has_weighed(self, epoch_entries: EpochEntries) -> bool:
-        """Whether its assessment takes in all of its epoch's entries."""
-        if epoch_entries.epoch.superseded and answered_in(epoch_entries.totals) == candidates_in(
-            epoch_entries.totals
-        ):
-            self.review.catch_up(epoch_entries.epoch.number)
-        return not self.review.is_superseded(epoch_entries) and self.review.is_current(
-            epoch_entries.epoch.number
-        )
+    def knows(self, number: int) -> bool:
+        """Whether it can `show` this epoch. Otherwise a later `note` takes that in."""
+        return number not in self.withheld and (number in self.retired or number in self.review.samples)
+
+    def prepare(self, epoch_entries: EpochEntries) -> None:
+        """For `show`. An epoch that has been indexed again is weighed at once, since its result waits for that."""
+        number, totals = epoch_entries.epoch.number, epoch_entries.totals
+        if epoch_entries.epoch.superseded and answered_in(totals) == candidates_in(totals):
+            self.review.catch_up(number)
+        if self.hutch:
+            self.hutch.prepare(number)
 
     def note(self, changes: Changes) -> Changes:
         """Returns the changes, with every other epoch whose assessment may differ because of them."""
-        changes = {number: [] for number in sorted(self._loading)} | changes
+        changes = {number: [] for number in sorted(self._loading | self._just_retired)} | changes
         affected = dict(changes)
         for number in self.withheld.intersection(changes):
             if changes.pop(number) or number not in self._restored:
@@ -275,10 +323,14 @@ class Judge:
             if not self.review.is_current(number):
                 self._loading.add(number)
             elif epoch_entries.final:
-                self._retire(epoch_entries)
-                if epoch_entries.epoch.kind == "steady":  # It may have changed which setting is the best.
-                    affected.setdefault(self.best.newest_steady_like(epoch_entries), [])
+                self.calculations.soon(("retire", number), partial(self._retire_if_final, number))
             updated.append(number)
+        retired, self._just_retired = sorted(self._just_retired), set()
+        updated += retired
+        for number in filter(
+            self.review.is_steady, retired
+        ):  # It may have changed which setting is the best.
+            affected.setdefault(self.best.newest_steady_like(self._entries_by_epoch[number]), [])
         if self.hutch:
             recent = (
                 (self._entries_by_epoch[n], slices) for n, slices in changes.items() if n >= self.first_recent
@@ -302,15 +354,41 @@ class Judge:
             hit_rate, remote, found.result if found else None, verdict, self.hutch.jet_steps(number, steps)
         )
 
-    def tags(self, result: Result, old: Result | None) -> list[TagResult]:
-        """Each tag's figures and verdict, by the indexers that the result's own rest on. Calls of `old` may stand."""
-        number, last = (
-            result.epoch,
-            old.tags if old and old.indexing.version == result.indexing.version else (),
+    def with_counts(self, shown: Shown, epoch_entries: EpochEntries) -> Shown:
+        """An earlier assessment of this epoch, with the centre's counts as they are now."""
+        number, remote, pending = epoch_entries.epoch.number, shown.remote, 0
+        if kept := self.retired.get(number):
+            return shown._replace(remote=kept.remote)
+        if sample := self.review.samples.get(number):
+            self._pending[number] = pending = pending_hits(sample.sent)
+        intervals = remote.index_rate, remote.yield_, remote.resolution_a
+        return shown._replace(
+            remote=remote_result(epoch_entries, pending * epoch_entries.epoch.has_cell, *intervals)
+        )
+
+    def unassessed(self, epoch_entries: EpochEntries) -> Shown:
+        """What can be shown of an epoch before any of it is weighed."""
+        number, verdict = epoch_entries.epoch.number, self.review.awaited_verdict(epoch_entries.epoch.number)
+        if verdict.against is not None:
+            verdict = msgspec.structs.replace(verdict, wait_s=round(self.review.wait_s(number), 1))
+        return self.with_counts(
+            Shown(None, remote_result(epoch_entries, 0, None, None, None), None, verdict, ()), epoch_entries
+        )
+
+    def tags(
+        self, epoch_entries: EpochEntries, indexer: Site, verdict: Verdict, old: Result | None
+    ) -> list[TagResult]:
+        """Each tag's figures by this `indexer`, and its verdict by that of the epoch's. Calls of `old` may stand."""
+        number = epoch_entries.epoch.number
+        is_superseded = self.review.is_superseded(epoch_entries)
+        last = (
+            old.tags
+            if old and old.indexing.version == epoch_entries.epoch.indexing.version and not is_superseded
+            else ()
         )
         reviews = {"centre": self.review, "hutch": self.hutch or self.review}
-        shown, judging = (reviews[site].tags_of(number) for site in (result.indexer, result.verdict.indexer))
-        return judged_tags(number, result.verdict, last, shown=shown, judging=judging)
+        shown, judging = (reviews[site].tags_of(number) for site in (indexer, verdict.indexer))
+        return judged_tags(number, verdict, last, shown=shown, judging=judging)
 
     def indexed_rate(self, result: Result) -> IndexedRate | None:
         """The indexed rate of an open, steady epoch, by the indexer whose figures the result shows."""

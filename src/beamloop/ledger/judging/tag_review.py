@@ -6,18 +6,18 @@ frames comes first and is left as it is. It opens the way for those on the tags:
 
 from collections.abc import MutableMapping, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger.judging.long_epochs import weigh_kept
+from beamloop.ledger.judging.calculations import Calculations
 from beamloop.ledger.judging.sample import Sample
+from beamloop.ledger.judging.weighing import Case, weigh_tag
 from beamloop.model.results import TagResult, Verdict
 from beamloop.model.tags import UNTAGGED, Tagging
-from beamloop.verdicts.contrast import contrast, has_changed, tag_ratios
-from beamloop.verdicts.counts.tag_tally import sent_with, with_own_loss
+from beamloop.verdicts.contrast import contrast, has_changed
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence, pack, unpack
 from beamloop.verdicts.jet.reversals import RARE_CHANCE
@@ -48,9 +48,11 @@ class TagReview:
         samples: dict[int, Sample],
         config: VerdictConfig,
         packed: MutableMapping[int, bytes],
+        calculations: Calculations,
     ) -> None:
         """`packed` takes the tags of the epochs that are not being weighed."""
         self._packed = packed
+        self._calculations = calculations
         self._history = history
         self._samples = samples
         self._config = config
@@ -80,7 +82,7 @@ class TagReview:
 
     def retire(self, number: int) -> None:
         """Call it while the epoch still has its sample."""
-        self._weigh(number, whole=True)
+        self.weigh(number, whole=True)
         packed = self.checkpoint(number)
         self.forget(number)
         self.restore(number, packed)
@@ -94,7 +96,7 @@ class TagReview:
 
     def figures(self, number: int, last: Sequence[TagResult]) -> list[TagResult]:
         """Each tag's intervals and contrast, without counts. The calls of the `last` figures may stand."""
-        self._weigh(number)
+        self.weigh(number)
         if (weighed := self._of(number)) is None:
             return []
         names, before, found = weighed.tagging.names, {tag.name: tag.contrast for tag in last}, []
@@ -115,7 +117,7 @@ class TagReview:
         """By name, on the move that `overall` judges. None if the two epochs' frames were not tagged alike."""
         if (against := overall.against) is None:
             return {}
-        self._weigh(against)
+        self.weigh(against)
         earlier, later = self._of(against), self._of(number)
         if earlier is None or later is None or earlier.tagging != later.tagging:
             return {}
@@ -141,45 +143,52 @@ class TagReview:
             return None if number is None else self._weighed[number]
         return self._unpack(self._packed[number]) if number in self._packed else None
 
-    def _weigh(self, number: int, *, whole: bool = False) -> None:
+    def weigh(self, number: int, *, whole: bool = False) -> None:
+        """Some of the epoch's tags that are outdated, or the `whole` lot."""
         outdated, sample = self._outdated.get(number), self._samples.get(number)
         if not outdated or sample is None or not sample.is_current:
             return
-        history, tagging, tallies = self._history, sample.epoch_entries.epoch.tagging, sample.tag_tallies
-        known = self._of(number) or _Weighed(tagging, [Evidence()] * len(tallies), [{}] * len(tallies))
-        self._weighed[number] = weighed = _Weighed(tagging, list(known.evidence), list(known.ratios))
-        earlier, steady = self._of(history.reference_of(number)), history.is_steady(number)
-        of_all = history.evidence(number)
-        shared_steps, dropouts = of_all.steps, (of_all.start.dropouts, of_all.end.dropouts)
         is_open = sample.epoch_entries.epoch.end_frame is None
-        for tag in list(outdated)[: TAGS_A_LOOK if is_open and not whole else None]:
-            del outdated[tag]
-            alike = earlier is not None and earlier.tagging == tagging
-            lessons = earlier.evidence[tag].lessons if earlier and alike else history.lessons_before(number)
-            # A step that shows in all frames is each tag's too, though one tag alone may be too thin to find it.
-            places = np.array([step.place for step in shared_steps])
-            own = (
-                it
-                for it in known.evidence[tag].steps
-                if (abs(places - it.place) * sample.epoch_entries.slice_s > 1).all()
-            )
-            lossy = with_own_loss(tallies[tag], sample.tallies)
-            tables = sample.kept, lossy, sent_with(sample.sent, tag)
-            steps = sorted([*shared_steps, *own], key=lambda step: step.place)
-            evidence = weigh_kept(
-                *tables,
-                lessons,
-                steps,
-                sample.epoch_entries.slice_s,
-                steady=steady,
-                bound=history.upset_bound(number),
-            )
+        for turn in range(TAGS_A_LOOK if is_open and not whole else len(sample.tag_tallies)):
+            if outdated and (whole or self._calculations.may_renew(number, (self, number, turn))):
+                self._weigh_tag(number, next(iter(outdated)), turn)
+
+    def _weigh_tag(self, number: int, tag: int, turn: int) -> None:
+        history, sample = self._history, self._samples[number]
+        tagging, tallies, of_all = (
+            sample.epoch_entries.epoch.tagging,
+            sample.tag_tallies,
+            history.evidence(number),
+        )
+
+        def known() -> _Weighed:
+            return self._of(number) or _Weighed(tagging, [Evidence()] * len(tallies), [{}] * len(tallies))
+
+        def take(found: tuple[Evidence, dict[str, Estimate]]) -> None:
+            if self._samples.get(number) is not sample or history.evidence(number) is not of_all:
+                return
+            self._outdated[number].pop(tag, None)
+            evidence, before = found[0], known()
             # An upset of one tag may not show in all frames.
             if any(jump.held_s and (jump.sudden or jump.chance < RARE_CHANCE) for jump in evidence.jumps):
                 history.learn_from(number, evidence)
-            weighed.evidence[tag] = evidence.with_dropouts(*dropouts)
-            if steady and 0 < tag < len(tagging.names):
-                weighed.ratios[tag] = tag_ratios(lossy, with_own_loss(tallies[0], sample.tallies))
+            self._weighed[number] = weighed = _Weighed(tagging, list(before.evidence), list(before.ratios))
+            weighed.evidence[tag] = evidence.with_dropouts(of_all.start.dropouts, of_all.end.dropouts)
+            weighed.ratios[tag] = found[1]
+
+        earlier, steady = self._of(history.reference_of(number)), history.is_steady(number)
+        alike = earlier is not None and earlier.tagging == tagging
+        lessons = earlier.evidence[tag].lessons if earlier and alike else history.lessons_before(number)
+        # A step that shows in all frames is each tag's too, though one tag alone may be too thin to find it.
+        places, slice_s = np.array([step.place for step in of_all.steps]), sample.epoch_entries.slice_s
+        own = (it for it in known().evidence[tag].steps if (abs(places - it.place) * slice_s > 1).all())
+        steps = sorted([*of_all.steps, *own], key=lambda step: step.place)
+        tables = sample.kept, sample.tallies, sample.sent
+        case = Case(*tables, lessons, steps, slice_s, steady, history.upset_bound(number))
+        first = tallies[0] if steady and 0 < tag < len(tagging.names) else None
+        self._calculations.make(
+            (self, number, turn), partial(weigh_tag, case, tag, tallies[tag], first), take
+        )
 
 
 def judged_tags(

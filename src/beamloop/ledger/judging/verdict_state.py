@@ -5,7 +5,9 @@ be compared at once.
 """
 
 import dataclasses
+import gc
 from collections.abc import Callable, Collection, Iterable, MutableMapping
+from functools import cache, partial
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -13,10 +15,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.ledger.judging.long_epochs import KeptSlices, weigh_kept
+from beamloop.ledger.judging.calculations import Calculations
+from beamloop.ledger.judging.long_epochs import KeptSlices
 from beamloop.ledger.judging.sample import Sample, SampledEntries, compile_kernels, pending_hits
 from beamloop.ledger.judging.so_far_review import indexed_rate, statements
 from beamloop.ledger.judging.tag_review import TagReview
+from beamloop.ledger.judging.weighing import Case, weigh_epoch
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
@@ -25,18 +29,19 @@ from beamloop.model.trials import command_id, trial_behind
 from beamloop.net.epoch_store import EpochStore
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.contrast import tag_ratios
-from beamloop.verdicts.counts.absent_tags import allowing_for_absent_tags
 from beamloop.verdicts.counts.dropouts import dropouts_of_stay
-from beamloop.verdicts.counts.empty_end import empty_end_of
+from beamloop.verdicts.counts.empty_end import EmptyEnd, empty_end_of
 from beamloop.verdicts.counts.outcomes import SENT
-from beamloop.verdicts.counts.stoppage import stoppage_of
+from beamloop.verdicts.counts.stoppage import Stoppage, stoppage_of
 from beamloop.verdicts.counts.tally import with_screened
 from beamloop.verdicts.estimate import CHANGE_ODDS, least_deviations
 from beamloop.verdicts.evidence import Evidence, Step, weigh
+from beamloop.verdicts.headline import TOO_EARLY
 from beamloop.verdicts.lessons import Lessons
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shams import with_shams
 from beamloop.verdicts.shift.best import Search, finish
+from beamloop.verdicts.shift.by_epoch import in_order
 from beamloop.verdicts.shift.comparability import Indexed
 from beamloop.verdicts.shift.knob_memory import KnobMemory, Moves
 from beamloop.verdicts.shift.shift_evidence import ShiftEvidence, Span
@@ -96,12 +101,14 @@ class VerdictState:
         own_indexer: bool = False,
         memory: KnobMemory | None = None,
         store: EpochStore | None = None,
+        calculations: Calculations | None = None,
     ) -> None:
         """With `own_indexer`, its samples' outcomes are not from the indexer that their epochs name.
 
         `memory` says how long each knob may upset the jet, and learns from the moves. By default none is declared.
         """
         self.memory = memory or KnobMemory()
+        self.calculations = calculations = calculations or Calculations()
         self._own_indexer = own_indexer
         self._new_sample = new_sample
         self.grid = grid
@@ -111,9 +118,12 @@ class VerdictState:
         ] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
         store, name = store or EpochStore(), "hutch" if own_indexer else "centre"
-        self._history = ShiftEvidence(config := config or VerdictConfig(), self.memory, store, name)
-        self._tags = TagReview(self._history, self.samples, config, store.mapping(f"{name} tags", bytes))
+        config, compare = config or VerdictConfig(), calculations.remembering(judge)
+        self._history = ShiftEvidence(config, self.memory, store, name, compare)
+        packed = store.mapping(f"{name} tags", bytes)
+        self._tags = TagReview(self._history, self.samples, config, packed, calculations)
         self._outdated: set[int] = set()
+        self._hurried: set[int] = set()  # Those of them that stay so until no update is left unweighed.
         self._without_end: int | None = None  # The epoch that was running when it was last weighed.
         self._stated: tuple[object, SoFar] = None, SoFar()  # Of the running epoch, and what they rest on.
         self._weighed: dict[int, _Weighed] = {}
@@ -138,17 +148,19 @@ class VerdictState:
             return
         sample.refresh(changed)
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
-        grown = any(
-            abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(epoch_entries), then.counts, strict=True)
-        )
+        if self._is_worth_weighing(number) or not self._history.has_evidence(number):
+            self._outdated.add(number)
+
+    def _is_worth_weighing(self, number: int) -> bool:
+        sample, then = self.samples[number], self._weighed[number]
+        counts = zip(_counts(sample.epoch_entries), then.counts, strict=True)
+        grown = any(abs(now - before) > WORTH_WEIGHING * before for now, before in counts)
         put_off = max(
             UPDATES_PUT_OFF, len(sample.tallies) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
         )
-        overdue = then.updates_since + 1 >= put_off or self._has_aged(
-            number, then.seconds, put_off * UPDATE_S
+        return (
+            grown or then.updates_since >= put_off or self._has_aged(number, then.seconds, put_off * UPDATE_S)
         )
-        if grown or overdue or not self._history.has_evidence(number):
-            self._outdated.add(number)
 
     def _has_aged(self, number: int, then_s: float, most_s: float) -> bool:
         """Whether it has run on for long enough. Just after its verdict's wait, every slice tells much."""
@@ -178,6 +190,7 @@ class VerdictState:
         for known in self.samples, self._weighed, self._restored:
             known.pop(number, None)
         self._outdated.discard(number)
+        self._hurried.discard(number)
         self._history.forget(number)
         self._tags.forget(number)
 
@@ -195,8 +208,9 @@ class VerdictState:
         return Report(hit_rate, index_rate, yield_, resolution_a, pending, verdict, self.jet_steps(number))
 
     def indexed_rate(self, number: int) -> IndexedRate | None:
+        """It weighs nothing, so that a commit can ask."""
         sample = self.samples.get(number)
-        return indexed_rate(sample, self.evidence(number)) if sample else None
+        return indexed_rate(sample, self._history.evidence(number)) if sample else None
 
     def jet_steps(self, number: int) -> tuple[JetStep, ...]:
         first_frame, slice_frames = self._history.spans[number].first_frame, self.grid.slice_frames
@@ -212,34 +226,44 @@ class VerdictState:
         There is none against a stay of a trial, since beating that says nothing of the setting that its user had.
         """
         self.evidence(number)
-        against = self._history.reference_of(number) if self._history.is_steady(number) else None
-        if against is None:
-            verdict = Verdict()
-        elif self._history.is_stay_of_a_trial(against, number):
-            verdict = AFTER_A_STAY
-        else:
-            verdict = self.verdict(number, against)
+        verdict = self.awaited_verdict(number)
+        if verdict.against is not None:
+            verdict = self.verdict(number, verdict.against)
         self._history.standing[number] = verdict
         return verdict
 
+    def awaited_verdict(self, number: int) -> Verdict:
+        """What can be said of `own_verdict` without any evidence."""
+        against = self._history.reference_of(number) if self._history.is_steady(number) else None
+        if against is None:
+            return Verdict()
+        if self._history.is_stay_of_a_trial(against, number):
+            return AFTER_A_STAY
+        versions = self.version_of(number), self.version_of(against)
+        return Verdict(against, headline=TOO_EARLY, indexing_versions=versions, settled_by="waiting")
+
     def verdict(self, number: int, against: int) -> Verdict:
         self.evidence(max(number, against))
-        verdict = self._history.verdict(number, against)
+        compare = partial(self._history.verdict, number, against)
         if self.is_steady(number) and against == self.reference_of(number):
-            verdict = replace(verdict, so_far=self._so_far(number, verdict))
+            verdict, so_far = self.calculations.together(compare, partial(self._so_far, number, against))
+            verdict = replace(verdict, so_far=so_far)
+        else:
+            verdict = compare()
         return with_whole_epochs(verdict, self._figures(number), self._figures(against))
 
-    def _so_far(self, number: int, verdict: Verdict) -> SoFar:
+    def _so_far(self, number: int, against: int) -> SoFar:
         """Like the verdict, the statements wait for new evidence."""
         history, sample = self._history, self.samples.get(number)
+        verdict = Verdict(against, indexing_versions=(self.version_of(number), self.version_of(against)))
         if sample is None or not self._is_running(number):
-            return statements(history, sample, number, verdict)
+            return statements(self.calculations, history, sample, number, verdict)
         basis = history.evidence(number), history.evidence(verdict.against), sample.is_current
         if (
             self._stated != (basis, (last := self.last_verdict(number)).so_far)
             or last.against != verdict.against
         ):
-            self._stated = basis, statements(history, sample, number, verdict)
+            self._stated = basis, statements(self.calculations, history, sample, number, verdict)
         return self._stated[1]
 
     def _figures(self, number: int) -> Figures:
@@ -274,7 +298,7 @@ class VerdictState:
         return finish(self.search_best(among))
 
     def search_best(self, among: Iterable[int]) -> Search:
-        self.evidence(self.newest)
+        self._weigh_up_to(int((among := in_order(among)).max(initial=0)))
         return self._history.search_best(among)
 
     def is_steady(self, number: int) -> bool:
@@ -309,12 +333,24 @@ class VerdictState:
         """Let no update of this epoch be put off any longer."""
         if number in self.samples and self._weighed[number].updates_since:
             self._outdated.add(number)
+            self._hurried.add(number)
+
+    def is_weighed(self, number: int) -> bool:
+        """Whether its evidence takes in every update, and its end if it has one."""
+        return number not in self.samples or not (
+            self._weighed[number].updates_since or self._lacks_end(number) or not self.is_current(number)
+        )
+
+    def settle(self, number: int) -> None:
+        """Make every calculation that `retire` needs."""
+        self.catch_up(number)
+        self._weigh_up_to(number, surely=True)
+        self._tags.weigh(number, whole=True)
 
     def retire(self, number: int) -> None:
         """Keep only the evidence. A later `update` reads the whole epoch again."""
         if number in self.samples:
-            self.catch_up(number)
-            self.evidence(number)
+            self.settle(number)
             self._history.pack(number)
             self._tags.retire(number)
             del self.samples[number], self._weighed[number]
@@ -328,7 +364,7 @@ class VerdictState:
         return self._history.contenders(numbers)
 
     def without_yield(self, numbers: Table) -> Table:
-        self._weigh_up_to(self.newest)
+        self._weigh_up_to(int(numbers.max(initial=0)))
         return self._history.without_yield(numbers)
 
     def checkpoint(self, number: int) -> bytes:
@@ -347,6 +383,8 @@ class VerdictState:
         self._history.record(number, saved.evidence)
         self._history.standing[number] = saved.verdict
         self._tags.restore(number, saved.tags)
+        if saved.span.is_open:
+            self._without_end = number
         self.memory.learn(saved.moves)
         if saved.tallies:
             self._restored[number] = saved
@@ -355,53 +393,72 @@ class VerdictState:
         self._weigh_up_to(number)
         return self._history.evidence(number)
 
+    def weigh_all(self) -> None:
+        self._weigh_up_to(self.newest)
+
+    def lacks_evidence(self) -> bool:
+        """Whether any question would have to weigh first."""
+        return (self._without_end in self.samples and self._lacks_end(self._without_end)) or not all(
+            map(self._history.has_evidence, self._outdated)
+        )
+
     def has_yield(self, number: int) -> bool:
         self._weigh_up_to(number)
         return self._history.has_yield(number)
 
-    def _weigh_up_to(self, number: int) -> None:
-        history = self._history
-        if self._without_end in self.samples and not self._is_running(self._without_end):
+    def _weigh_up_to(self, number: int, *, surely: bool = False) -> None:
+        """Evidence that is merely behind may be left so, unless this epoch's is `surely` needed."""
+        if self._without_end in self.samples and self._lacks_end(self._without_end):
             self._outdated.add(self._without_end)
         # Oldest first, since each epoch starts from what the one before taught.
         for each in sorted(n for n in self._outdated if n <= number):
-            self._outdated.remove(each)
-            sample = self.samples[each]
-            if sample.is_current or not history.has_evidence(each):
-                now = _Weighed(_counts(sample.epoch_entries), history.spans[each].seconds)
-                self._weighed[each] = now if sample.is_current else _Weighed()
-                past = history.lessons_before(each), history.evidence(each).steps
-                steady = history.is_steady(each)
-                tables = sample.kept, sample.tallies, sample.sent
-                evidence = weigh_kept(
-                    *tables,
-                    *past,
-                    sample.epoch_entries.slice_s,
-                    steady=steady,
-                    bound=history.upset_bound(each),
-                    is_open=self._is_running(each),
-                )
-                tagging, slice_s = sample.epoch_entries.epoch.tagging, sample.epoch_entries.slice_s
-                evidence = allowing_for_absent_tags(
-                    evidence, tagging, sample.tallies, sample.tag_tallies, slice_s
-                )
-                if self._is_running(each) or each == self._without_end:
-                    self._without_end = each if self._is_running(each) else None
-                history.learn_from(each, evidence)
-                before = history.evidence(history.reference_of(each))
-                slices = sample.epoch_entries.slices
-                dropouts = dropouts_of_stay(
-                    slices, sample.kept.spread_of(slices), slice_s, before.end.dropouts
-                )
-                if steady:
-                    ends, dark = sample.kept.ends_of(slices), sample.epoch_entries.dark
-                    evidence = dataclasses.replace(
-                        evidence,
-                        stoppage=stoppage_of(ends, dark, slice_s, before.stoppage),
-                        empty_end=empty_end_of(ends, dark, slice_s),
-                    )
-                history.record(each, evidence.with_dropouts(*dropouts))
-                self._tags.outdate(each)
+            is_new = not self._history.has_evidence(each)
+            is_needed = is_new or self._lacks_end(each) or (surely and each == number)
+            if not (is_new or self.samples[each].is_current):
+                self._outdated.remove(each)
+            elif is_needed or self.calculations.may_renew(each, (self, each)):
+                self._weigh(each)
+
+    def _lacks_end(self, number: int) -> bool:
+        return number == self._without_end and not self._is_running(number)
+
+    def _weigh(self, number: int) -> None:
+        history, sample, is_running = self._history, self.samples[number], self._is_running(number)
+        epoch_entries, known = sample.epoch_entries, history.evidence(number)
+        slices, slice_s, steady = epoch_entries.slices, epoch_entries.slice_s, history.is_steady(number)
+        reached = (
+            _Weighed(_counts(epoch_entries), history.spans[number].seconds)
+            if sample.is_current
+            else _Weighed()
+        )
+        updates = self._weighed[number].updates_since
+
+        def take(evidence: Evidence) -> None:
+            if self.samples.get(number) is not sample or history.evidence(number) is not known:
+                return
+            since = self._weighed[number].updates_since - updates
+            self._weighed[number] = reached._replace(updates_since=since)
+            if is_running or number == self._without_end:
+                self._without_end = number if is_running else None
+            history.learn_from(number, evidence)
+            history.record(number, evidence)
+            self._tags.outdate(number)
+            if not (since and (number in self._hurried or self._is_worth_weighing(number))):
+                self._outdated.discard(number)
+                self._hurried.discard(number)
+
+        before, ending = history.evidence(history.reference_of(number)), (Stoppage(), EmptyEnd())
+        dropouts = dropouts_of_stay(slices, sample.kept.spread_of(slices), slice_s, before.end.dropouts)
+        if steady:
+            ends, dark = sample.kept.ends_of(slices), epoch_entries.dark
+            ending = stoppage_of(ends, dark, slice_s, before.stoppage), empty_end_of(ends, dark, slice_s)
+        tables, past = (
+            (sample.kept, sample.tallies, sample.sent),
+            (history.lessons_before(number), known.steps),
+        )
+        case = Case(*tables, *past, slice_s, steady, history.upset_bound(number), is_running)
+        tags = epoch_entries.epoch.tagging, sample.tag_tallies
+        self.calculations.make((self, number), partial(weigh_epoch, case, *tags, dropouts, ending), take)
 
     def _is_running(self, number: int) -> bool:
         return number == self.newest and self._history.spans[number].is_open
@@ -442,6 +499,7 @@ def _counts(epoch_entries: SampledEntries) -> tuple[int, int]:
     return totals["usable"], totals["usable_refined"]
 
 
+@cache
 def warm_up() -> None:
     """Compile or load every kernel, so that the first result does not wait for them."""
     evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
@@ -453,3 +511,5 @@ def warm_up() -> None:
     KeptSlices()
     compile_so_far(Stay(evidence, tallies, 1.0))
     judge(Pair(evidence, evidence, 1.0), Terms(0), VerdictConfig())
+    # Loading the kernels leaves many objects, and each full collection would walk them for 20 ms.
+    gc.freeze()

@@ -40,6 +40,8 @@ log = logging.getLogger(__name__)
 
 RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
+# Slow commits come less often, down to this period. A loop that is never idle starves judging and the hutch's indexer.
+COMMITTING_SHARE, SLOW_COMMIT_EVERY_S = 0.2, 0.09
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
 RENEWED_AT_ONCE, UNREAD_WORK = 40, 0.4  # Results without a pause. That of an unread epoch counts for less.
@@ -65,6 +67,7 @@ class LedgerLeader:
         self.watch = LeaderWatch(host, store, high_water, rivals)  # For the time between its tenures.
         self.single_copies = SingleCopies(host, ledger_state, edge_log)  # It runs between tenures too.
         self._taking_over_since = math.inf
+        self._new_call = asyncio.Event()  # The judge has made one since the last commit was prepared.
         self._rivals = rivals
         self._host = host
         self._store = store
@@ -105,12 +108,13 @@ class LedgerLeader:
                 async for superseded in self._history.recount_superseded():
                     self._publisher.restore(superseded)
             self._publisher.begin(lease.term, head)
-            self._ledger_state.on_change = self._publisher.note
+            self._ledger_state.on_change = self._publisher.note_fold
             if restored:
                 await self._renew_results()
                 await self._repair(lease)
             self.active = self._ledger_state.folds_briefly = True
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._publisher.assessor.run(self._note_assessed))
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
                 tasks.create_task(self._take_over_recent_epochs())
@@ -257,9 +261,11 @@ class LedgerLeader:
         ledger_state = self._ledger_state
         while True:
             ledger_state.map.changed.clear()
+            self._new_call.clear()
             ledger_state.fold()
             epochs = len(ledger_state.join.entries_by_epoch)
-            writes = self._publisher.prepare()
+            writes, began = self._publisher.prepare(), ledger_state.folded_at
+            next_at = began + min((self._host.now() - began) / COMMITTING_SHARE, SLOW_COMMIT_EVERY_S)
             try:
                 await lease.commit(writes)
             except Unreachable as error:
@@ -270,6 +276,9 @@ class LedgerLeader:
             if ledger_state.age_s(epochs - 1) > HAND_OVER_AT_S:
                 self._rivals.note_late_results()
             self._saver.note_commit(writes)
+            if (pause_s := next_at - self._host.now()) > 0:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._new_call.wait(), pause_s)
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):
                     await ledger_state.map.changed.wait()
@@ -277,10 +286,18 @@ class LedgerLeader:
                         ledger_state.map.changed.clear()
                         await ledger_state.map.changed.wait()
 
+    def _note_assessed(self, number: int, has_new_call: bool) -> None:
+        """A new call does not wait for the next watermark."""
+        self._publisher.note({number: []})
+        if has_new_call:
+            self._new_call.set()
+            self._ledger_state.map.changed.set()
+
     def _awaits_delivery(self) -> bool:
         """Many edge nodes deliver less often than the watermark moves, and in between there is nothing to count."""
         ledger_state = self._ledger_state
-        return ledger_state.following.pause_s > COMMIT_WITHIN_S and not ledger_state.join.waiting_bytes
+        has_news = ledger_state.join.waiting_bytes or self._new_call.is_set()
+        return ledger_state.following.pause_s > COMMIT_WITHIN_S and not has_news
 
     async def _outlast(self, lease: Lease) -> None:
         """Wait until a commit whose fate is unknown has landed, or never can. Viewers' ages rest on that order."""

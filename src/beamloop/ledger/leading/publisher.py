@@ -24,6 +24,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes
 from beamloop.ledger.indexing.indexing_watch import RemoteAge
 from beamloop.ledger.judging.assessment import Shown
+from beamloop.ledger.judging.assessor import Assessor, Finished
 from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import reindexing, tag_results
@@ -99,6 +100,7 @@ class Publisher:
         self._high_water = high_water
         self._saver = saver
         self.held = HeldResults(ledger_state, high_water)
+        self.assessor = Assessor(self._judge, self._join, high_water.result, self._now)
         self._upheld = Numbers()  # Epochs whose published calls the judge has taken over in this tenure.
         self._unchecked: list[int] = []  # Recent epochs that have not been made due in this tenure, in order.
         self._address, self._random = address, host.random
@@ -119,6 +121,7 @@ class Publisher:
         self._old_before, self._old_version = (head.old_before, head.old_version) if head else (0, 0)
         self._clock = WriterClock(self._now, self._random.getrandbits(63))
         self.held.begin()
+        self.assessor = Assessor(self._judge, self._join, self._high_water.result, self._now)
         self._upheld, self._unchecked = Numbers(), sorted(self._join.entries_by_epoch.recent)
         self._check_newest(UPHELD_AT_ONCE if head else len(self._unchecked))
 
@@ -138,7 +141,9 @@ class Publisher:
     def is_due(self, number: int) -> bool:
         """Whether this epoch's result or windows are about to be worked out again, or saved as final."""
         is_unchecked = bool(self._unchecked) and number <= self._unchecked[-1]
-        return number in self._due or is_unchecked or self._saver.is_due(number)
+        return (
+            number in self._due or is_unchecked or self._saver.is_due(number) or self.assessor.is_due(number)
+        )
 
     def _first_known(self) -> int:
         """Of the epochs before this one, more may have been published than this ledger can tell."""
@@ -151,6 +156,10 @@ class Publisher:
             epoch_entries, pages = self._join.entries_by_epoch[number], self._due.setdefault(number, set())
             if epoch_entries.included or not self._join.is_unread(number):
                 pages.update(range(self._page_of(max(0, epoch_entries.slice_count - 1)) + 1))
+
+    def note_fold(self, changes: Changes) -> None:
+        self.assessor.note(changes)
+        self.note(changes)
 
     def note(self, changes: Changes) -> None:
         self.held.note(changes)
@@ -380,9 +389,17 @@ class Publisher:
         """Never below `old`."""
         new = self._newest(epoch_entries, old)
         if old and old.indexing.version != epoch_entries.epoch.indexing.version:
-            ready = not self.held.holds(epoch_entries, old) and self._judge.has_weighed(epoch_entries)
+            ready = not self.held.holds(epoch_entries, old) and self._has_weighed(epoch_entries)
             new = reindexing.shown(new, old, epoch_entries, ready=ready and changes_over)
         return result_above(self._ledger_state.advice.added_to(new, epoch_entries, old), old)
+
+    def _has_weighed(self, epoch_entries: EpochEntries) -> bool:
+        """Whether it has figures of its newest indexing version. Once all hits are answered, those take in all."""
+        review, totals = self._judge.review, epoch_entries.totals
+        if review.is_superseded(epoch_entries) or not review.is_current(epoch_entries.epoch.number):
+            return False
+        last = self.assessor.last(epoch_entries)
+        return last is not None and (last.is_whole or totals["refined"] < totals["hits"])
 
     def _newest(self, epoch_entries: EpochEntries, old: Result | None) -> Result:
         """Under the epoch's newest indexing version."""
@@ -413,36 +430,38 @@ class Publisher:
         number = epoch_entries.epoch.number
         if number not in self._upheld:
             self._uphold(number)
-        totals, shown = epoch_entries.totals, self._judge.show(epoch_entries)
+        totals, last = epoch_entries.totals, self.assessor.last(epoch_entries)
+        alike = old if old and old.indexing.version == epoch_entries.epoch.indexing.version else None
+        if last is None:
+            shown = as_published(epoch_entries, totals, old)
+            if not alike:  # No indexing version changes the hit rate.
+                shown = self._judge.unassessed(epoch_entries)._replace(hit_rate=shown.hit_rate)
+            last = Finished(shown, {}, 0, is_whole=False, best_epoch=old.best_epoch if old else None)
+        shown = last.shown
         if self._judge.review.is_superseded(epoch_entries):
             shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
         elif old and self.held.stands(epoch_entries, old):
             shown = as_published(epoch_entries, totals, old)
-        elif (
-            old
-            and shown.hutch is None
-            and number < self._judge.first_recent
-            and old.indexing.version == epoch_entries.epoch.indexing.version
-        ):
-            shown = shown._replace(hutch=old.hutch)
+        elif alike and shown.hutch is None and number < self._judge.first_recent:
+            shown = shown._replace(hutch=alike.hutch)
         new = self._composed(epoch_entries, totals, epoch_entries.missing, shown)
+        if new.state == "final" and not (last.is_whole or (alike and self._is_settled(alike))):
+            new = replace(new, state="closed")
         if epoch_entries.epoch.tagging.names:
+            figures = last.tags.get(new.indexer, alike.tags if alike and alike.indexer == new.indexer else ())
             new = replace(
-                new, tags=tag_results.counted(epoch_entries, self._tag_figures(epoch_entries, new, old))
+                new, tags=tag_results.counted(epoch_entries, self._tag_figures(epoch_entries, figures, old))
             )
         new = replace(new, indexed_per_s=self._judge.indexed_rate(new))
-        return replace(
-            new, warnings=self._warnings(epoch_entries), best_epoch=self._judge.best.so_far(epoch_entries)
-        )
+        return replace(new, warnings=self._warnings(epoch_entries), best_epoch=last.best_epoch)
 
     def _tag_figures(
-        self, epoch_entries: EpochEntries, new: Result, old: Result | None
+        self, epoch_entries: EpochEntries, figures: Sequence[TagResult], old: Result | None
     ) -> Sequence[TagResult]:
         if self._judge.review.is_superseded(epoch_entries):
-            return tag_results.without_outcomes(self._judge.tags(replace(new, verdict=Verdict()), None))
+            return tag_results.without_outcomes([replace(it, verdict=Verdict()) for it in figures])
         if old and self.held.stands(epoch_entries, old):
             return old.tags
-        figures = self._judge.tags(new, old)
         return figures if epoch_entries.epoch.has_cell else tag_results.without_outcomes(figures)
 
     def _composed(

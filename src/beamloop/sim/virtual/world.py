@@ -5,11 +5,13 @@ import contextvars
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from contextlib import asynccontextmanager, closing, suppress
+from importlib import import_module
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.net.calls import running_background
+from beamloop.net.children import ChildFailed
 from beamloop.net.core_claims import CLAIM_LASTS_S
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, EarlierFolders, Handler
@@ -31,6 +33,25 @@ class _Listener(NamedTuple):
     tasks: dict[asyncio.Task[object], None]
 
 
+class VirtualChild:
+    """A child process. Its work happens at one instant, and the answer comes later."""
+
+    def __init__(self, answer: Callable[[bytes], bytes], random: Random) -> None:
+        self.alive = True
+        self.answer_s = 0.001  # About how long an answer takes.
+        self._answer, self._random = answer, random
+
+    async def ask(self, kind: int, content: bytes) -> bytes:
+        reply = self._answer(content)
+        await asyncio.sleep(self.answer_s * self._random.uniform(0.5, 1.5))
+        if not self.alive:
+            raise ChildFailed("The child process has ended.")
+        return reply
+
+    async def aclose(self) -> None:
+        self.alive = False
+
+
 class VirtualHost:
     """One start of one process."""
 
@@ -43,6 +64,7 @@ class VirtualHost:
         self.earlier_folders: EarlierFolders | None = None
         self.process = Process()
         self.connections: dict[VirtualConnection, None] = {}
+        self.child: VirtualChild | None = None  # The latest.
         self._world = world
         self._clock_offset_s = self.random.uniform(0, 1000)
         self._claimed_until = -1.0
@@ -89,6 +111,11 @@ class VirtualHost:
 
     async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
         return await self.offload(function, *arguments)
+
+    async def start_child(self, module: str) -> VirtualChild:
+        self._check_alive()
+        self.child = VirtualChild(import_module(module).answerer(), self.random)
+        return self.child
 
     async def is_local(self, address: str) -> bool:
         return self._world.owners.get(address) == self.name

@@ -1,7 +1,7 @@
 """The evidence of every epoch of a shift, and the verdicts between any two of them."""
 
 import dataclasses
-from collections.abc import Hashable, Iterable, Iterator, MutableMapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, MutableMapping
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -100,8 +100,9 @@ class ShiftEvidence:
         memory: KnobMemory | None = None,
         store: EpochStore | None = None,
         name: str = "",
+        compare: Callable[[Pair, Terms, VerdictConfig], Verdict] = judge,
     ) -> None:
-        """It keeps what it knows of each epoch in the `store`, under this `name`."""
+        """It keeps what it knows of each epoch in the `store`, under this `name`. `compare` may remember answers."""
         store = store or EpochStore()
         self.memory = memory or KnobMemory()
         self.spans: MutableMapping[int, Span] = store.mapping(f"{name} spans", Span)
@@ -127,7 +128,7 @@ class ShiftEvidence:
         )  # For each epoch, the seconds of all before it.
         self._stays = RunningTotals(store, f"{name} stays", len(NOTHING_BETWEEN.as_row()))  # Of `Between`.
         self._changed = store.numbers(f"{name} changed")  # Since stays were last marked as due.
-        self._judge = lru_cache(maxsize=128)(judge)
+        self._judge = compare
 
     def enter(self, number: int, span: Span) -> None:
         if (known := self.spans.get(number)) == span:

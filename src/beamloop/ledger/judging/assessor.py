@@ -1,0 +1,163 @@
+"""Assesses epochs beside the leading ledger's commits, and keeps each one's last finished assessment for them.
+
+A commit never waits for an assessment. It carries the last one, with its own counts. That assessment was made from
+counts that this ledger had folded earlier, and counts only grow, so the commit holds all that its verdict rests on.
+An epoch is called final only with an assessment of all its frames.
+"""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple, NoReturn
+
+from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
+from beamloop.ledger.judging.assessment import Shown
+from beamloop.ledger.judging.best_setting import in_steps
+from beamloop.ledger.judging.calculations import ALL_EPOCHS
+from beamloop.ledger.judging.judge import Judge
+from beamloop.ledger.judging.pickling import keep_newest
+from beamloop.model.results import Result, Site, TagResult, Verdict
+from beamloop.verdicts.ratios import STANDARDS
+from beamloop.verdicts.shift.best import finish
+from beamloop.verdicts.stretch_means import FACTORS
+
+KEPT_EPOCHS = (
+    512  # When full, the one that was assessed longest ago goes. It is assessed again if it is asked for.
+)
+NEWEST_A_ROUND = 2  # The current steady epoch, and a transition after it.
+OLDER_SHARE = 0.25  # Of the time, while those are always due.
+OLDER_EVERY_S = 0.25  # An epoch before the current steady one is assessed no more often, until it is retired.
+
+
+class Finished(NamedTuple):
+    shown: Shown
+    tags: Mapping[Site, list[TagResult]]  # By the indexer whose figures they are.
+    indexing_version: int
+    is_whole: bool  # The epoch is closed, and this takes in all of its entries.
+    best_epoch: int | None = None
+
+
+class Assessor:
+    """For one tenure. Until `run` has begun, it assesses an epoch as soon as that is asked for."""
+
+    def __init__(
+        self,
+        judge: Judge,
+        join: EpochJoin,
+        published: Callable[[int], Result | None],
+        now: Callable[[], float],
+    ) -> None:
+        self._judge, self._entries_by_epoch, self._published = judge, join.entries_by_epoch, published
+        self._finished = OrderedDict[int, Finished]()
+        self._now = now
+        self._due: dict[int, None] = {}  # In the order in which they have become so.
+        self._not_before = OrderedDict[int, float]()
+        self._has_due = asyncio.Event()
+        self._in_hand: int | None = None
+        self._is_overtaken = False  # The slices of the one in hand have changed since its attempt succeeded.
+        self._is_running = False
+
+    def note(self, changes: Changes) -> None:
+        """These epochs' assessments may have changed."""
+        for number, slices in changes.items():
+            if slices and (found := self._finished.get(number)) and found.is_whole:
+                self._finished[number] = found._replace(is_whole=False)
+        self._is_overtaken |= self._in_hand is not None and bool(changes.get(self._in_hand))
+        self._ask(number for number in changes if number in self._finished or number == self._in_hand)
+
+    def is_due(self, number: int) -> bool:
+        return number in self._due or number == self._in_hand
+
+    def last(self, epoch_entries: EpochEntries) -> Finished | None:
+        """With today's counts. None if there is none yet under the epoch's indexing version, but one will come."""
+        number = epoch_entries.epoch.number
+        if not self._is_running and (made := self._judge.calculations.at_once(partial(self._assess, number))):
+            self._keep(number, made._replace(best_epoch=finish(self._judge.best.so_far(epoch_entries))))
+        found = self._finished.get(number)
+        if found is None or found.indexing_version != self._judge.review.version_of(number):
+            self._ask([number] * (found is not None or number != self._in_hand))
+            return None
+        return found._replace(shown=self._judge.with_counts(found.shown, epoch_entries))
+
+    async def run(self, on_finished: Callable[[int, bool], None]) -> NoReturn:
+        """`on_finished` is told of each epoch whose assessment has changed, and whether people wait for that change."""
+        self._is_running, older_at = True, self._now()
+        while True:
+            self._has_due.clear()
+            current = self._judge.review.current or 0
+            newest = sorted(number for number in self._due if number >= current)[-NEWEST_A_ROUND:]
+            for number in newest:
+                await self._take_turn(number, on_finished)
+            ripe = (number for number in self._due if number not in newest and self._is_ripe(number))
+            if (not newest or self._now() >= older_at) and (older := next(ripe, None)) is not None:
+                began = self._now()
+                await self._take_turn(older, on_finished)
+                older_at = began + (self._now() - began) / OLDER_SHARE
+            elif not newest:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(OLDER_EVERY_S / 4 if self._due else None):
+                        await self._has_due.wait()
+            await asyncio.sleep(0)
+
+    async def _take_turn(self, number: int, on_finished: Callable[[int, bool], None]) -> None:
+        del self._due[number]
+        self._in_hand = number
+        await self._renew(number, on_finished)
+        self._in_hand = None
+        keep_newest(self._not_before, number, self._now() + OLDER_EVERY_S, KEPT_EPOCHS)
+
+    def _is_ripe(self, number: int) -> bool:
+        return self._now() >= self._not_before.get(number, 0.0) or number in self._judge.retired
+
+    def _ask(self, numbers: Iterable[int]) -> None:
+        self._due |= dict.fromkeys(numbers)
+        if self._due:
+            self._has_due.set()
+
+    async def _renew(self, number: int, on_finished: Callable[[int, bool], None]) -> None:
+        """A running epoch does not wait while earlier ones are weighed. Each of those has its own turn."""
+        review = self._judge.review
+        renews = ALL_EPOCHS if number in self._judge.retired else (number,)
+        if (new := await self._judge.calculations.finish(partial(self._assess, number), renews)) is None:
+            return
+        self._is_overtaken, old = False, self._finished.get(number)
+        if old and old.indexing_version == new.indexing_version:  # The verdict does not wait for the search.
+            self._keep(
+                number, new._replace(is_whole=new.is_whole and old.is_whole, best_epoch=old.best_epoch)
+            )
+            if _calls(new.shown.verdict) != _calls(old.shown.verdict):
+                on_finished(number, True)
+        best_epoch = await in_steps(self._judge.best.so_far(self._entries_by_epoch[number]), 0.0)
+        self._keep(
+            number,
+            new := new._replace(is_whole=new.is_whole and not self._is_overtaken, best_epoch=best_epoch),
+        )
+        if new != old:
+            self._ask(later for later in review.judged_against_any([number]) if later in self._finished)
+            on_finished(number, False)
+
+    def _keep(self, number: int, finished: Finished) -> None:
+        keep_newest(self._finished, number, finished, KEPT_EPOCHS)
+
+    def _assess(self, number: int) -> Finished | None:
+        """One attempt. None if the judge has yet to take the epoch in, and will then report it as changed."""
+        judge, epoch_entries = self._judge, self._entries_by_epoch[number]
+        if not judge.knows(number):
+            return None
+        judge.prepare(epoch_entries)
+        shown, tags = judge.show(epoch_entries), dict[Site, list[TagResult]]()
+        if judge.review.is_superseded(epoch_entries):
+            shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
+        if epoch_entries.epoch.tagging.names:
+            old = self._published(number)
+            for site in dict.fromkeys([shown.verdict.indexer, *([old.indexer] if old else [])]):
+                tags[site] = judge.tags(epoch_entries, site, shown.verdict, old)
+        is_whole = epoch_entries.epoch.end_frame is not None and judge.review.is_weighed(number)
+        return Finished(shown, tags, judge.review.version_of(number), is_whole)
+
+
+def _calls(verdict: Verdict) -> list[object]:
+    return [*(verdict[metric] for metric in STANDARDS), *(verdict.so_far[metric].call for metric in FACTORS)]
