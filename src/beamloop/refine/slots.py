@@ -22,7 +22,7 @@ _OVERTAKEN_COSTS = 4
 _LEAST_ASIDE = 8
 TRICKLE_EVERY_S = 1.0  # Or as often as one hit takes. A worker that answered nothing would be called stuck.
 # Urgent hits may take so much processor time before they trickle too, and again after such a time without any.
-URGENT_PROCESSOR_S, URGENT_PAUSE_S = 0.25, 0.5
+URGENT_PROCESSOR_S, URGENT_PAUSE_S = 0.15, 0.5
 _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
 

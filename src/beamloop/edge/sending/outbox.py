@@ -33,7 +33,8 @@ LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.2, 1.0  # With a node that answers for no 
 BUSY_PATIENCE_S = 5.0  # With one that is getting on as fast as its disk or network allows.
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 BEHIND_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
-COUNT_FIRST_AFTER_S = 0.2  # The same, for a lane to count first.
+# A lane counts first once a block has waited so long, or half of its window. Sooner, a hiccup would cost pixels.
+COUNT_FIRST_AFTER_S = 0.5
 SHORTAGE_LASTS_S = 1.0  # A node's word of one comes and goes with each late save.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
 RAW_LATELY_S = 10.0
@@ -128,8 +129,8 @@ class Outbox:
 
     def counts_first(self, blocks: Iterable[Block], now: float) -> bool:
         """Whether only to search them, since others wait to be counted and more records would only wait too."""
-        raw = self.held.raw
-        is_behind = bool(raw) and now > raw.oldest.queued_at + COUNT_FIRST_AFTER_S
+        raw, after_s = self.held.raw, min(COUNT_FIRST_AFTER_S, self.held.window_s / 2)
+        is_behind = bool(raw) and now > raw.oldest.queued_at + after_s
         are_new = not any(it.was_sent or it.counted_hits is not None for it in blocks)
         return is_behind and are_new and self._pixels_wait(now)
 
