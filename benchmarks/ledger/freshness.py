@@ -12,6 +12,7 @@ Every count, every verdict and every stated age is checked against the truth. A 
 
 import argparse
 import asyncio
+import importlib
 import multiprocessing
 import os
 import random
@@ -84,18 +85,23 @@ class Staircase(Truth):
 
 
 async def stand_in_agent(cluster, truth, began):
-    epochs, current = truth.epochs(), 0
+    epochs, current, clock = truth.epochs(), 0, None
+    with suppress(ImportError):  # The agent of release 0.7.0 says nothing of its clock.
+        clock = importlib.import_module("beamloop.model.writer_times").WriterClock(time.monotonic, 0)
     with closing(open_store(host_in(cluster, "agent"), cluster)) as store:
         for beat in range(10**9):
+            times = {"times": clock.times()} if clock else {}
             elapsed_s = max(time.monotonic() - began.value, 0) if began.value else 0
             captured, before = min(int(elapsed_s * truth.rate_hz), epochs[-1].first_frame), current
             while current + 1 < len(epochs) and epochs[current + 1].first_frame <= captured:
                 current += 1
             changed = [*epochs[before:current], replace(epochs[current], end_frame=None)]
             writes = map_writes(
-                changed * (current > before or not beat), Watermark(1, captured, captured, 0.0, beat)
+                changed * (current > before or not beat), Watermark(1, captured, captured, 0.0, beat, **times)
             )
             await patiently(store.commit, {}, writes)
+            if clock:
+                clock.note_landed(beat)
             await asyncio.sleep(BEAT_S)
 
 
