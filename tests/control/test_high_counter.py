@@ -11,15 +11,29 @@ RATE_HZ, BEAT_S, TOO_HIGH = 200.0, 0.025, 80
 EVEN = np.arange(0, 10, 1 / RATE_HZ)
 
 
-def reaches(times, *, lag_s=0.0, saved_after_s=0.02, gains=None, start_s=0.0, too_high=TOO_HIGH):
-    """For each beat: how far a steady epoch may reach, and how many frames have been taken."""
+def reaches(
+    times,
+    *,
+    lag_s=0.0,
+    saved_after_s=0.02,
+    gains=None,
+    start_s=0.0,
+    too_high=TOO_HIGH,
+    stamps=None,
+    counted=None,
+):
+    """For each beat: how far a steady epoch may reach, and how many frames have been taken.
+
+    The frames' `stamps`, and the times at which they are `counted`, are their true `times` unless they are given.
+    """
     gains, count, read_at = gains or Gains(), 0, start_s
+    stamps, counted = (times if it is None else it for it in (stamps, counted))
     for beat, now in enumerate(np.arange(start_s + BEAT_S, times[-1], BEAT_S)):
-        if (reading := int(np.searchsorted(times, now - lag_s)) + too_high) > count:
+        if (reading := int(np.searchsorted(counted, now - lag_s)) + too_high) > count:
             gains.note_rise(count, read_at - lag_s, now)
         count, read_at = reading, now
         if beat % 20 == 0 and (saved := int(np.searchsorted(times, now - saved_after_s))):
-            gains.note_saved(saved - 1, 1000 + times[saved - 1], now)
+            gains.note_saved(saved - 1, 1000 + stamps[saved - 1], now)
         yield gains.confirmed(count, now, RATE_HZ), int(np.searchsorted(times, now))
 
 
@@ -62,3 +76,30 @@ def test_a_steady_epoch_follows_the_counter_through_a_long_outage_of_saving():
     gains.note_saved = lambda frame, time_s, now: 5 < now < 300 or note_saved(frame, time_s, now)
     trails = [taken - reach for reach, taken in reaches(times, gains=gains)][100:]
     assert 0 <= min(trails) <= max(trails) < 0.1 * RATE_HZ
+
+
+def test_a_detectors_clock_that_is_slightly_slow_does_not_wear_the_check_away():
+    times = np.arange(0, 600, 1 / RATE_HZ)
+    assert max(reach - taken for reach, taken in reaches(times, stamps=times * (1 - 150e-6))) <= 0
+
+
+def beyond_after_a_pause_without_time(from_s):
+    """The pause begins at each phase of the agent's questions, and lasts for 5 s."""
+    for pause_s in np.arange(3, 3.5, 0.1):
+        found = list(reaches(EVEN + 5 * (pause_s < EVEN), stamps=EVEN))
+        yield max(reach - taken for reach, taken in found[round((pause_s + 5 + from_s) / BEAT_S) :])
+
+
+def test_timestamps_that_stood_still_in_a_pause_mislead_only_until_the_counter_belies_them():
+    assert max(beyond_after_a_pause_without_time(from_s=TOO_HIGH / RATE_HZ + 0.6)) <= 0
+
+
+@pytest.mark.xfail(reason="Until they are belied, its frames look like a backlog from before the pause.")
+def test_timestamps_that_stood_still_in_a_pause_never_mislead():
+    assert max(beyond_after_a_pause_without_time(from_s=0)) <= 0
+
+
+@pytest.mark.xfail(reason="It gives the same readings and records as a sound counter whose lanes are behind.")
+def test_a_counter_that_counts_on_in_a_pause_confirms_no_frame_before_it_is_taken():
+    found = reaches(PATTERNS["a pause of 1 s"], counted=EVEN, too_high=0)
+    assert max(reach - taken for reach, taken in found) <= 0

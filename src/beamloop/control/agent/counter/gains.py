@@ -21,6 +21,9 @@ from typing import NamedTuple
 from beamloop.control.agent.evidence import MAX_COUNTS
 
 FASTEST_CLOCK = 2  # Timestamps that outrun the agent's clock by this factor, or stand still, tell nothing.
+SLOWEST_CLOCK = (
+    0.0002  # The share by which a sound one may fall behind. That would add up over a long series.
+)
 PACES_KEPT = 9  # Each is between two frames that were found. The median ignores a pause among them.
 
 
@@ -73,11 +76,11 @@ class Gains:
         last = self._saved[-1] if self._saved else self._on_the_same_clock(now)
         taken_by = saved_by = max(now - saved_ago_s, last.taken_by if last else -math.inf)
         if last and 0 < (since_s := time_s - last.time_s) < FASTEST_CLOCK * (now - last.taken_by):
-            taken_by = min(last.taken_by + since_s, saved_by)
+            # Otherwise the frames' clock has stood still, in a pause or between two runs.
+            if (by_timestamp := last.taken_by + since_s * (1 + SLOWEST_CLOCK)) >= self._taken_after(frame):
+                taken_by = min(by_timestamp, saved_by)
             if self._saved:
                 self._paces.append((frame - last.frame) / since_s)
-            elif taken_by < self._began_after:  # The clock stood still between the two runs.
-                taken_by = saved_by
         self._saved.append(_Saved(frame, time_s, taken_by))
         self.found_at = now
 
@@ -93,6 +96,11 @@ class Gains:
         excess = max(latest[-1][0], min(most for _, most in latest))
         paced = median_low(self._paces or [rate_hz]) * (min(time, self._rises[-1].after) - saved.taken_by)
         return min(count, max(saved.frame + 1, min(count - excess, saved.frame + 1 + math.floor(paced))))
+
+    def _taken_after(self, frame: int) -> float:
+        """By the counter. One that reads too high only makes this earlier."""
+        end = bisect_right(self._rises, frame, key=attrgetter("count_before"))
+        return max(self._began_after, self._rises[end - 1].after if end else -math.inf)
 
     def _excess_at(self, saved: _Saved) -> tuple[int, int]:
         """By how much the counter was beyond this frame: in the readings just before it was taken, and just after."""
