@@ -7,7 +7,6 @@ from functools import partial
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.control.agent.counter.counting import Counting
 from beamloop.control.agent.counter.leaps import MAX_FRAME
 from beamloop.control.agent.counter.strays import Strays
 from beamloop.control.agent.sequencer import Sequencer
@@ -52,9 +51,7 @@ async def _keep_asking_node(
     with closing(Caller(host, node.address)) as caller:
         compared_at = -math.inf  # A new agent's watermark waits for the first answer.
         while True:
-            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(
-                sequencer.counting, host.now()
-            ):
+            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(sequencer, host.now()):
                 with suppress(BeamloopError):
                     await _compare(host, sequencer, strays, caller)
                 compared_at = host.now()
@@ -71,8 +68,11 @@ async def _keep_asking_node(
             await asyncio.sleep(ASK_SLOWLY_EVERY_S if can_wait else ASK_EVERY_S)
 
 
-def _compare_every_s(counting: Counting, now: float) -> float:
+def _compare_every_s(sequencer: Sequencer, now: float) -> float:
     """Often while the watermark waits for the answer. A rising counter soon passes its few unconfirmed frames."""
+    if sequencer.steady and sequencer.head.move:  # Those will go to the transition.
+        return 0.0
+    counting = sequencer.counting
     rests = now > counting.gains.counter_rose_at + AWAITED_EVERY_S
     if counting.unconfirmed_s(now) > (0 if rests else TRAILS_S):
         return AWAITED_EVERY_S
