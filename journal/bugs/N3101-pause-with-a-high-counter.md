@@ -22,4 +22,4 @@ by then drops out, whatever the detector does next (`counter/gains.py`).
 
 **Cost.** The watermark can trail by up to one more reading of the counter, which is 25 ms.
 
-**What is left.** N626's limit: a counter that gains further while the detector pauses or slows, after the newest frame that was found saved; or a `time_s` that stands still in a pause.
+**What is left.** N626's limit: a counter that gains further while the detector pauses or slows, after the newest frame that was found saved; or, for about a second, a `time_s` that stands still in a pause ([N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md)).

@@ -1,6 +1,6 @@
 # N3514: a new agent lengthened a transition
 
-**State.** Fixed, with little margin.
+**State.** Fixed. The margin was small until [the agent read quickly during a command](../the-age-of-a-result.md#transitions).
 
 **Found by.** Models that ran the tests after the fix of N3101. It was seen only in virtual time.
 

@@ -1,6 +1,6 @@
 # N626: a counter that reads too high mislabels frames
 
-**State.** Fixed, but for one limit: a counter that counts on while the detector pauses, or a `time_s` that runs slow.
+**State.** Fixed, but for one limit: a counter that counts on while the detector pauses. For a `time_s` that runs slow, see [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md).
 
 **Found by.** A model that tested counting.
 
@@ -31,5 +31,19 @@ that split sound epochs.
 
 Taking the declared rate for the pace, before any frame is saved, passed the expected failure. But it split the epochs of sound pulse trains, and barred
 moves at a true rate of twice the declared one: three tests failed. With no saved frame, those give the same readings as a counter that gains.
+
+**A second attempt at the limit.** Until a knob moves, the agent sees the same in two cases: a paused detector whose counter counts on, and a sound one whose lanes have stopped. So any rule gives both the same boundary,
+and is wrong for one of them. Edge nodes now tell their newest frame from memory, so the strict rule was built again: [never beyond a saved frame](../experiments/only_saved_frames.patch).
+
+| In virtual time | Today | The strict rule |
+|---|---|---|
+| A counter that counts on in a pause, or a `time_s` that stands still | Wrong | Right |
+| Settled frames in a transition, while saving is quick | 17 ms | 35 ms |
+| The watermark while saving takes 0.4 s | Trails by 0.05 s | Trails by the saving time, which each move gives to its transition (N3115) |
+| A sound counter while nothing is saved | Its epoch goes on | `captured` stands still. The frames go to a transition after a minute, or 1.5 s after the detector pauses (N3512) |
+
+Five of 171 tests then fail, all for the last two rows. So it would put sound frames out of every data set after ordinary faults, to cover a counter that breaks its contract. It was not taken.
+Two ways remain, and neither was built. Lanes could tell the newest frame that they have been offered, which removes the third row but not the fourth. Or a boundary's commit could wait for the timestamps of the frames around it,
+which removes both, but holds up Stop and has to rewrite changes that are already queued. The expected failure is in `tests/control/test_high_counter.py`.
 
 **Rank.** 1

@@ -18,6 +18,8 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N700](N700-duplicate-hid-a-lost-packet.md) | `adapters/jungfrau_stream::rows_that_repeat_an_earlier_frames_noise_are_masked_as_a_lost_packet` |
 | [N644](N644-client-turned-stale-late.md) | `api/stale_timer::a_result_is_given_as_stale_at_once_in_a_busy_process` |
 | [N639](N639-counter-that-falls-back.md) | `control/counter_glitches::frames_after_a_long_glitch_count_under_a_setting` |
+| [N626](N626-counter-that-reads-high.md) | `control/high_counter::a_counter_that_counts_on_in_a_pause_confirms_no_frame_before_it_is_taken` |
+| [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md) | `control/high_counter::timestamps_that_stood_still_in_a_pause_never_mislead` |
 | [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | `control/counter_pv_series::the_pv_shows_the_lost_last_images_of_a_series_of_under_two_lags` |
 | [N311](N311-equal-short-series-went-to-transitions.md), [N636](N636-series-that-nothing-witnessed.md) | `control/counting_left_to_the_pv::short_series_of_one_length_are_counted_though_the_pv_never_changes` |
 | [N632](N632-returning-rack-commits-nothing.md) | `control/dead_racks::counting_goes_on_when_one_rack_returns_after_the_other_has_died` |

@@ -70,9 +70,10 @@ async def _keep_asking_node(
 
 def _compare_every_s(sequencer: Sequencer, now: float) -> float:
     """Often while the watermark waits for the answer. A rising counter soon passes its few unconfirmed frames."""
-    if sequencer.steady and sequencer.head.move:  # Those will go to the transition.
-        return 0.0
     counting = sequencer.counting
+    # A command is about to give those to its transition. But frames between far readings would blur the excess.
+    if sequencer.steady and sequencer.head.move and counting.unread_s(now) < 2 * TRAILS_S:
+        return 0.0
     rests = now > counting.gains.counter_rose_at + AWAITED_EVERY_S
     if counting.unconfirmed_s(now) > (0 if rests else TRAILS_S):
         return AWAITED_EVERY_S
