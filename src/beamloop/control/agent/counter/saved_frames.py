@@ -51,7 +51,9 @@ async def _keep_asking_node(
     with closing(Caller(host, node.address)) as caller:
         compared_at = -math.inf  # A new agent's watermark waits for the first answer.
         while True:
-            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(sequencer, host.now()):
+            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(
+                sequencer, host.now()
+            ):
                 with suppress(BeamloopError):
                     await _compare(host, sequencer, strays, caller)
                 compared_at = host.now()
