@@ -430,7 +430,6 @@ def test_coverage_does_not_fall_if_the_rows_of_a_batch_that_may_have_counted_can
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A batch that may have counted is taken whole.")
 def test_a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_silent_node(monkeypatch):
     hutch, writers = where_nothing_is_saved_again(monkeypatch)
 
@@ -443,7 +442,17 @@ def test_a_first_copy_whose_rows_cannot_be_saved_does_not_count_as_two_beside_a_
         hutch.world.start(holder)
         await hutch.restart_sealed_store()
         await asyncio.sleep(6)
-        assert hutch.seen.results[0].edge.pixels.two <= two
+        assert hutch.seen.results[0].edge.pixels == PixelCopies(two, is_hit(AHEAD).sum())
+        hutch.world.kill("ledger0")
+        hutch.world.start("ledger0")
+        for _ in range(60):
+            await asyncio.sleep(0.1)
+            assert hutch.seen.results[0].edge.pixels.two == two
+        monkeypatch.undo()  # Repair runs on the nodes that start from now on.
+        for node in hutch.cluster.nodes("edge"):
+            hutch.world.kill(node.name)
+            hutch.world.start(node.name)
+        await hutch.until(lambda: hutch.seen.results[0].edge.pixels == PixelCopies(two + is_hit(AHEAD).sum()))
 
     hutch.run(story)
 

@@ -81,6 +81,7 @@ class EpochEntries:
         # By window: the places whose whole records one node holds, and how many of them are hits without two copies.
         self._single_places: dict[int, kernels.Places] = {}
         self._single_hits: dict[int, int] = {}
+        self.unproven_hits = 0  # They count by whole records, but only one copy of those has been seen.
         self._pixels_expired = 0  # Its first frames, whose pixels no sender holds any more.
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
@@ -271,7 +272,8 @@ class EpochEntries:
         """Its hits, by what has become of their pixels."""
         totals, awaited = self.totals, self.awaited_pixels
         one, without = min(sum(self._single_hits.values()), awaited), totals["without_pixels"]
-        return PixelCopies(totals["hits"] - without, one, awaited - one, without - awaited)
+        two = max((whole := totals["hits"] - without) - self.unproven_hits, 0)
+        return PixelCopies(two, one + whole - two, awaited - one, without - awaited)
 
     @property
     def near_misses(self) -> NearMisses:

@@ -4,10 +4,26 @@ A batch that a ledger has already published is *vouched* for, and needs only one
 dropped, because the second brings it again. So a batch that stays on one node costs no memory.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+
+import msgspec
 
 from beamloop.model.records import BatchId
 from beamloop.storage.batchset import BatchSet
+
+
+class Unproven(msgspec.Struct, frozen=True):
+    """Batches that count whole on one report, because a forgotten result may have counted them."""
+
+    batches: BatchSet = msgspec.field(default_factory=BatchSet)
+    hits: dict[
+        int, int
+    ] = {}  # By epoch. Their pixels are said to have one copy until all those batches have two.
+
+    def __or__(self, other: "Unproven") -> "Unproven":
+        if other.batches <= self.batches:
+            return self
+        return Unproven(self.batches | other.batches, dict(Counter(self.hits) + Counter(other.hits)))
 
 
 class TwoCopyQuorum:
@@ -15,6 +31,7 @@ class TwoCopyQuorum:
         self.accepted = accepted
         self.needs_one_copy = BatchSet()
         self.lost = BatchSet()  # Counted once, and now on no node.
+        self.unproven = Unproven()
         self._once = BatchSet()
         self._first_from: defaultdict[str, BatchSet] = defaultdict(BatchSet)
 

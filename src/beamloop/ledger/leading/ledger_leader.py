@@ -146,6 +146,7 @@ class LedgerLeader:
             await self._accept_single_copies(store_is_empty=PROGRESS_KEY not in entries)
         progress = high_water.progress
         ledger_state.following.accept_single_copy(progress.counted)
+        self.single_copies.add_unproven(progress.unproven)
         go_on_at = self._host.now() + GO_ON_AFTER_S
         while True:
             ledger_state.fold()

@@ -247,6 +247,7 @@ class Publisher:
             self._join.expired,
             self._term,
             pixels_expired=self._join.pixels_expired,
+            unproven=self._ledger_state.reports.unproven,
         )
         taken_bytes = 2 * len(high_water.values[current_key]) + len(msgspec.msgpack.encode(progress))
         keys = self._fitting(sorted(others, key=lambda key: key not in new), taken_bytes)

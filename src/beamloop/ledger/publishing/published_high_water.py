@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from beamloop.control.store import Update, Writes
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.strays import Strays
+from beamloop.ledger.ingest.two_copy_quorum import Unproven
 from beamloop.ledger.publishing.published import (
     HEAD_KEY,
     RESULTS_PREFIX,
@@ -47,6 +48,7 @@ class Progress(msgspec.Struct, frozen=True):
     strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no epoch.
     shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
     pixels_expired: Place = _BEFORE_ALL
+    unproven: Unproven = msgspec.field(default_factory=Unproven)
 
 
 def progress_in(entries: Mapping[str, bytes]) -> Progress | None:

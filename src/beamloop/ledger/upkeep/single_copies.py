@@ -9,7 +9,7 @@ One that has never answered this ledger may hold any pixels that are awaited.
 
 import asyncio
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncGenerator, Collection
 from contextlib import aclosing, suppress
 from typing import NoReturn
@@ -19,6 +19,7 @@ import numpy as np
 from beamloop.errors import BeamloopError
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
+from beamloop.ledger.ingest.two_copy_quorum import Unproven
 from beamloop.ledger.ledger_state import LedgerState
 from beamloop.ledger.upkeep.loss_rescan import of_kind
 from beamloop.model.entries import Mark
@@ -26,7 +27,7 @@ from beamloop.model.records import ROW, BatchId, Kind, Records, RowFlag, Table
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
-from beamloop.storage.copies import enough_answered
+from beamloop.storage.copies import enough_answered, held_twice
 
 LOOK_EVERY_S = 0.1
 ASK_EVERY_S = 1.0
@@ -38,6 +39,10 @@ BRIEF_SAVE_S = 0.5  # To save it, if its frames count either way. Results are st
 
 def _has_rows_alone(epoch_entries: EpochEntries) -> bool:
     return epoch_entries.totals["rows_alone"] > 0
+
+
+def _hits_of(records: Records) -> Table:
+    return records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
 
 
 class SingleCopies:
@@ -72,7 +77,7 @@ class SingleCopies:
         """Save the rows of these batches on two nodes, and return the batches that must count from now on.
 
         Those are the new batches of rows. Frames whose rows are not saved are left to repair, unless a forgotten result
-        `may_have_counted` them. Hits and blanks fare alike, or the hit rate would be wrong.
+        `may_have_counted` them: then they are `Unproven`. Hits and blanks fare alike, or the hit rate would be wrong.
         """
         to_count, unread = single.copy(), single.copy()
         until = math.inf if may_have_counted else self._host.now() + REPLACE_FOR_S
@@ -94,7 +99,40 @@ class SingleCopies:
                     for batch, records in tables.items():
                         await self._note(batch, records)
         self._tell_entries_by_epoch()
-        return to_count if may_have_counted else to_count - unread
+        if not may_have_counted:
+            return to_count - unread
+        self.add_unproven(await self._with_hits(to_count & single))
+        return to_count
+
+    def add_unproven(self, more: Unproven) -> None:
+        self._set_unproven(self._ledger_state.reports.unproven | more)
+
+    def _set_unproven(self, unproven: Unproven) -> None:
+        reports, join = self._ledger_state.reports, self._ledger_state.join
+        before, reports.unproven = reports.unproven, unproven
+        for number in before.hits.keys() | unproven.hits.keys():
+            entries = join.entries_by_epoch[number] if number < len(join.entries_by_epoch) else None
+            if entries and entries.unproven_hits != (hits := unproven.hits.get(number, 0)):
+                entries.unproven_hits = hits
+                join.touch(number)
+
+    async def _with_hits(self, batches: BatchSet) -> Unproven:
+        join, hits, unread = self._ledger_state.join, Counter[int](), batches.copy()
+        while unread and (portion := await self._read_portion(unread)):
+            unread -= BatchSet.of(portion)
+            for records in portion.values():
+                placed = join.by_epoch(records.run, frames := _hits_of(records))
+                # Frames beyond the map are of the newest epoch, as far as anybody knows.
+                placed = {len(join.entries_by_epoch) - 1: frames} if placed is None else placed
+                hits.update({number: len(its) for number, its in placed.items() if number >= 0})
+        return Unproven(batches, dict(hits))
+
+    async def _review_unproven(self) -> None:
+        reports = self._ledger_state.reports
+        twice = held_twice(it.batches for it in (await self._edge_log.holdings()).values() if it)
+        self._set_unproven(
+            reports.unproven if reports.unproven.batches - twice - reports.lost else Unproven()
+        )
 
     async def save_stranded(self, uncounted: BatchSet) -> BatchSet:
         """Save the rows of those that wait for repair, which may have no room for pixels. Returns the new batches.
@@ -141,6 +179,8 @@ class SingleCopies:
     async def run(self) -> NoReturn:
         join = self._ledger_state.join
         while True:
+            if unproven := self._ledger_state.reports.unproven.batches:
+                await self._review_unproven()
             place = self._ledger_state.past_sending_pixels()
             unheard = self._held and any(
                 name not in self._held for name in self._ledger_state.following.nodes
@@ -151,7 +191,7 @@ class SingleCopies:
             if place:
                 epochs = (join.entries_by_epoch[number].epoch for number in self._epochs)
                 join.expire_pixels(min([place, *(Place(it.run, it.first_frame) for it in epochs)]))
-            await asyncio.sleep(ASK_EVERY_S if asked else LOOK_EVERY_S)
+            await asyncio.sleep(ASK_EVERY_S if asked or unproven else LOOK_EVERY_S)
 
     def _tell_entries_by_epoch(self) -> None:
         join, found = self._ledger_state.join, defaultdict[int, list[Table]](list)
@@ -196,8 +236,7 @@ class SingleCopies:
         return before if enough and all_known and not lasting - self._read else None
 
     async def _note(self, batch: BatchId, records: Records) -> None:
-        frames = records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
-        if (hits := self._ledger_state.join.by_epoch(records.run, frames)) is not None:
+        if (hits := self._ledger_state.join.by_epoch(records.run, _hits_of(records))) is not None:
             self._hits[batch] = hits
             self._read.add(batch)
             if await self._all_count(records):
