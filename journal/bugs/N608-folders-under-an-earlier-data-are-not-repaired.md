@@ -16,12 +16,16 @@ finds records of the node that it cannot hand over. It does so for an earlier na
 
 **Test.** In `members/earlier_experiments`, `an_experiment_under_an_earlier_data_folder_is_handed_over` and
 `a_node_is_not_retired_with_records_under_a_data_folder_that_nothing_has_noted` fail without the fix. N1093's case, without its link, passes
-on real processes. `an_experiment_under_a_nodes_earlier_name_is_repaired` is an expected failure.
+on real processes.
 On real processes, with the note removed, `retire` called a node safe after a move to another proposal, and now waits.
 
 **Cost.** Such experiments are now scrubbed and repaired, which takes disk time and room. Delete one on every machine together.
 
-**Left.** A renamed node's folders are not repaired. A `data` that 0.5.0 left somewhere else is named by nothing on the machine, so `retire`
+**Second fix.** A renamed node now looks after the folders of the node that had its address, unless a present node has that name. So they are scrubbed, counted and copied.
+`an_experiment_under_a_nodes_earlier_name_is_repaired` was an expected failure that no fix could have passed, since it also asked for the frames of the two disks that it had destroyed. It now asks for all that the renamed node holds.
+
+**Left.** A renamed node takes no copies of those experiments, whose lists have its address under the old name: `a_renamed_node_takes_copies_of_an_earlier_experiment` is an expected failure. That matters with only two nodes.
+A `data` that 0.5.0 left somewhere else is named by nothing on the machine, so `retire`
 still says which folders it covered. `a_data_folder_that_nothing_has_noted_is_found_further_away` fails without the wider search, and is an
 expected failure where two parts differ. Nor is a folder found in which `up` never ran, since it has no kept cluster file. Only a walk of
 every mounted file system could find all, which was not built: it has no bound on a facility's storage.

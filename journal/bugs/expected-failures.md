@@ -55,7 +55,7 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N637](N637-a-running-ratio-can-fall.md) | `ledger/missing::included_over_captured_never_falls_in_an_open_epoch` |
 | [N682](N682-weak-plates-beside-salt-were-neither-hits-nor-indexed.md) | `ledger/rechecks::a_weak_plate_with_full_circles_is_indexed_beside_salt` |
 | [N637](N637-a-running-ratio-can-fall.md) | `ledger/running_coverage::the_included_share_of_an_open_epoch_never_falls` |
-| [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::an_experiment_under_a_nodes_earlier_name_is_repaired` |
+| [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::a_renamed_node_takes_copies_of_an_earlier_experiment` |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::a_data_folder_that_nothing_has_noted_is_found_further_away` |
 | [N605](N605-nodes-wrongly-said-to-be-off.md) | `members/refusals::nodes_that_are_wrongly_said_to_be_off_acknowledge_nothing` |
 | [N711](N711-local-users-on-loopback.md) | `net/ranks::without_credentials_nobody_unknown_is_admitted` |

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control.earlier.folders import RealEarlierFolders
+from beamloop.control.earlier.folders import RealEarlierFolders, has_batches
 from beamloop.control.earlier.links import note_data
 from beamloop.control.kept_settings import KEPT_FILE
 from beamloop.control.log import watermarks
@@ -358,12 +358,18 @@ def test_a_node_is_not_retired_with_records_under_a_data_folder_that_nothing_has
     assert site.copies_of_the_first("edge1", "edge2") == 2
 
 
-@pytest.mark.xfail(strict=True, reason="A node looks after only the folders that bear its present name.")
+def rename_in_the_first(site, names):
+    for today, then in names.items():
+        site.folder(today).rename(site.folder(today).with_name(then))
+    for kept in site.root.glob(f"*/data/experiments/first/{KEPT_FILE}"):
+        nodes = (replace(it, name=names.get(it.name, it.name)) for it in read_cluster(kept).node)
+        write_cluster(replace(read_cluster(kept), node=tuple(nodes)), kept)
+
+
 def test_an_experiment_under_a_nodes_earlier_name_is_repaired(tmp_path, monkeypatch):
     site = SecondBeamTime(tmp_path, monkeypatch)
-    site.folder("edge0").rename(site.folder("edge0").with_name("old0"))
-    for kept in tmp_path.glob(f"*/data/experiments/first/{KEPT_FILE}"):
-        kept.write_text(kept.read_text().replace('name = "edge0"', 'name = "old0"'))
+    site.frames = {frame for it in read_folder(site.folder("edge0")) for frame in it.records.rows["frame"]}
+    rename_in_the_first(site, {"edge0": "old0"})
     shutil.rmtree(site.folder("edge1"))
     shutil.rmtree(site.folder("edge2"))
 
@@ -372,7 +378,32 @@ def test_an_experiment_under_a_nodes_earlier_name_is_repaired(tmp_path, monkeypa
         await asyncio.sleep(30)
 
     site.world.run(story())
-    assert site.folder("edge1").exists() and site.copies_of_the_first("edge1", "edge2")
+    assert site.copies_of_the_first("edge1", "edge2") == 1
+    assert site.nodes_of_the_first("edge1", "edge") == ["old0", "edge1", "edge2"]
+    assert not site.folder("edge0").exists()
+
+
+@pytest.mark.parametrize(("then", "kept"), [("old0", ["first"]), ("edge1", [])])
+def test_a_renamed_node_leaves_its_folder_to_a_node_that_has_its_old_name(tmp_path, monkeypatch, then, kept):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    rename_in_the_first(site, {"edge0": then, "edge1": "old1"})
+    write_whole(site.cluster, path := tmp_path / "edge0/cluster.toml")
+    cluster = replace(site.cluster, folder=str(path.parent))
+    assert RealEarlierFolders(cluster, "edge0", partial(chosen_cluster, path), KEPT_FILE).names() == kept
+
+
+@pytest.mark.xfail(strict=True, reason="Its address belongs to its earlier name in that experiment.")
+def test_a_renamed_node_takes_copies_of_an_earlier_experiment(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch, edges=2)
+    rename_in_the_first(site, {"edge0": "old0"})
+    shutil.rmtree(site.folder("edge0").with_name("old0"))
+
+    async def story():
+        await site.start()
+        await asyncio.sleep(30)
+
+    site.world.run(story())
+    assert any(map(has_batches, site.folder("edge0").parent.iterdir()))
 
 
 def test_a_silent_retired_node_is_not_called_safe_though_it_had_another_port_in_that_experiment(

@@ -5,6 +5,7 @@ import os
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
+from functools import cached_property
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -119,19 +120,44 @@ class RealEarlierFolders:
         return node.address if (node := self._own_node()) else None
 
     def names(self) -> list[str]:
-        folders = folders_of_earlier(self._running, self._node)
+        folders = self._folders()
         used = experiments_of(folders.values(), "")
         return [name for name, folder in folders.items() if folder in used]
 
     def under_other_names(self) -> list[str]:
-        address, found = self._address(), []
+        return list(self._namesakes())
+
+    def _namesakes(self) -> dict[str, Node]:
+        """By experiment: the node that ran at this one's address under another name, and has left records here."""
+        address, found = self._address(), {}
         for name in folders_of_earlier(self._running, self._node):
             with suppress(InputError):
                 cluster = self._cluster(name)
-                former = (it for it in cluster.node if it.address == address and it.name != self._node)
-                keepers = (folder_of(cluster, it.name) for it in former if it.role in ("edge", "archive"))
-                found += [name] * bool(experiments_of(keepers, ""))
+                for node in (*cluster.nodes("edge"), *cluster.nodes("archive")):
+                    is_former = node.address == address and node.name != self._node
+                    if is_former and experiments_of([folder_of(cluster, node.name)], ""):
+                        found[name] = node
         return found
+
+    @cached_property
+    def _former_names(self) -> dict[str, str]:
+        """No folder may have two keepers, or it would pass for two copies. So a name that is in use is left alone."""
+        present = {it.name: it.role for it in members_here(self._running).with_all(self._running).node}
+        own = folders_of_earlier(self._running, self._node)
+        return {
+            name: node.name
+            for name, node in self._namesakes().items()
+            if node.name not in present
+            and node.role == present.get(self._node)
+            and not has_batches(own[name])
+        }
+
+    def _name_in(self, experiment: str) -> str:
+        return self._former_names.get(experiment, self._node)
+
+    def _folders(self) -> dict[str, Path]:
+        folders = folders_of_earlier(self._running, self._node)
+        return {name: folder.with_name(self._name_in(name)) for name, folder in folders.items()}
 
     def deleted(self) -> list[str]:
         names = files_in(self._running.path(self._running.data) / EXPERIMENTS_FOLDER)
@@ -145,7 +171,7 @@ class RealEarlierFolders:
         return found
 
     def lists(self) -> list[EarlierList]:
-        folders, found = folders_of_earlier(self._running, self._node), []
+        folders, found = self._folders(), []
         for name, folder in folders.items():
             with suppress(InputError):  # One folder's trouble is its own.
                 if experiments_of([folder], ""):
@@ -157,7 +183,7 @@ class RealEarlierFolders:
 
     def claim(self, name: str) -> ExitStack:
         with ExitStack() as claimed:
-            folder = folders_of_earlier(self._running, self._node)[name]
+            folder = self._folders()[name]
             claimed.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return claimed.pop_all()
@@ -168,7 +194,7 @@ class RealEarlierFolders:
         with suppress(FileNotFoundError, InputError):  # Today's file stands in.
             text = kept.read_text("utf-8")
             listed = read_cluster(kept).node
-        return Opened(host_in(cluster, self._node), cluster, text, listed)
+        return Opened(host_in(cluster, self._name_in(name)), cluster, text, listed)
 
     def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
         with self._writing:
@@ -186,7 +212,7 @@ class RealEarlierFolders:
                 link.unlink(missing_ok=True)  # A node's link to a disk that is lost.
             if cluster_file and not (cluster.experiment_folder / self._kept_file).exists():
                 FolderDisk(cluster.experiment_folder).replace(self._kept_file, cluster_file.encode())
-            FolderDisk(folder_of(cluster, self._node)).replace(identity + STAMP_SUFFIX)
+            FolderDisk(folder_of(cluster, self._name_in(name))).replace(identity + STAMP_SUFFIX)
             self.learn(name, members)
 
     def learn(self, name: str, members: MemberList) -> None:
@@ -194,7 +220,7 @@ class RealEarlierFolders:
             if name in self.names():
                 cluster = self._cluster(name)
                 known = members_here(cluster).merged(members.entries)
-                FolderDisk(folder_of(cluster, self._node)).replace(FILE, encode_members(known))
+                FolderDisk(folder_of(cluster, self._name_in(name))).replace(FILE, encode_members(known))
 
     def _cluster(self, name: str) -> Cluster:
         if replace(self._running, experiment=name) == self._running:  # That also checks the name.

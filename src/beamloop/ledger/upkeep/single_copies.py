@@ -42,7 +42,7 @@ def _has_rows_alone(epoch_entries: EpochEntries) -> bool:
 
 
 def _hits_of(records: Records) -> Table:
-    return records.rows["frame"][records.rows["flags"] & RowFlag.HIT.value != 0]
+    return records.rows["frame"].compress(records.rows["flags"] & RowFlag.HIT.value != 0)
 
 
 class SingleCopies:
