@@ -39,7 +39,13 @@ class SecondBeamTime(ChangingSite):
         async def at_once(_, function, *arguments):
             return function(*arguments)
 
-        monkeypatch.setattr(RealHost, "offload", at_once)
+        async def in_no_time(_, function, *arguments):
+            function(*arguments)
+            return 0.0
+
+        # Virtual time does not wait for a real thread.
+        for name, stand_in in ("offload", at_once), ("compute", at_once), ("time_device", in_no_time):
+            monkeypatch.setattr(RealHost, name, stand_in)
         first = ChangingSite(**(keywords := {"archives": 2} | keywords))
 
         async def story():
