@@ -57,14 +57,13 @@ def profile(reduce_all, n_frames, folder):
     return ms, compiled, libraries
 
 
-def main(options, folder):
+def reducing(case, real):
+    """A function that reduces all of the case's frames, and the list of those."""
     keep_freed_memory()
-    if options.case in ("hit", "blank"):
-        reducer, frames, _ = simulated(1, options.case == "hit")
+    if case in ("hit", "blank"):
+        reducer, frames, _ = simulated(1, case == "hit")
     else:
-        reducer, frames, _ = thaumatin(
-            options.real, int(options.case.rstrip("w")), options.case.endswith("w")
-        )
+        reducer, frames, _ = thaumatin(real, int(case.rstrip("w")), case.endswith("w"))
     frames, info = frames[: len(frames) // BLOCK * BLOCK], numbered(BLOCK, 1)
 
     def reduce_all():
@@ -73,11 +72,16 @@ def main(options, folder):
         return 1
 
     reduce_all()
+    return reduce_all, frames
+
+
+def main(options, folder):
+    reduce_all, frames = reducing(options.case, options.real)
     copies = []
     for _ in range(options.copies - 1):
         copies.append(os.fork())
         if not copies[-1]:
-            frames = [frame.copy() for frame in frames]
+            frames[:] = [frame.copy() for frame in frames]
             while reduce_all():
                 pass
     time.sleep(2 * bool(copies))

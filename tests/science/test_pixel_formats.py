@@ -175,14 +175,32 @@ def test_a_blob_does_not_depend_on_the_frames_before_it():
 
 def test_a_sample_of_quotients_in_float32_is_right_or_one_over_for_every_frequency():
     """The estimate never falls as the state rises, so the first and last state of each quotient bound it."""
-    quotients, rounder = np.r_[:2048, 2048 : 2**19 - 2048 : 251, 2**19 - 2048 : 2**19], np.float32(2**23)
+    quotients = np.r_[:2048, 2048 : 2**19 - 2048 : 251, 2**19 - 2048 : 2**19]
     for frequency in range(1, rans.TOTAL + 1):
         states = (quotients * frequency + np.array([[0], [frequency - 1]])).astype(np.float32)
-        reciprocal = 1 / np.float32(frequency)
-        # By division, by multiplication, and by a multiplication that is fused with the sum.
-        for real in states / np.float32(frequency), states * reciprocal, states * np.float64(reciprocal):
-            estimate = (real + rounder).astype(np.float32) - rounder
-            assert ((estimate == quotients) | (estimate == quotients + 1)).all()
+        estimate = np.floor(states / np.float32(frequency) + np.float32(0.5))
+        assert ((estimate == quotients) | (estimate == quotients + 1)).all()
+
+
+def test_every_quotient_by_a_round_frequency_is_exact_in_float32():
+    """As above. A state loses the bits that would round it up, which leaves it its first 24."""
+    quotients = np.arange(2**19, dtype=np.int32)
+    for frequency in (it for it in range(1, rans.TOTAL + 1) if not it % rans.round_step(it)):
+        states = quotients * frequency + np.array([[0], [frequency - 1]], np.int32)
+        reals = (states & ~(states >> 24)).astype(np.float32)
+        assert (reals <= states).all() and (reals >= states & -rans.round_step(frequency)).all()
+        assert ((reals / np.float32(frequency)).astype(np.int32) == quotients).all()
+
+
+@pytest.mark.parametrize(("photons", "are_round"), [(0.004, False), (0.5, True), (3, True), (60, True)])
+def test_tables_have_round_frequencies_unless_nearly_all_pixels_are_empty(photons, are_round):
+    counts = np.random.default_rng(10).poisson(photons, (1024, 1024))
+    (blob,) = only_in(2, [counts.astype(np.uint16)])
+    (*_, n_tables, _, _, _), numbers, _ = parts_of(blob)
+    tables = numbers[: 18 * n_tables].reshape(-1, 18)[numbers[18 * n_tables :][:1024] // 2, 2:]
+    share = np.mean([not any(it % rans.round_step(it) for it in table) for table in tables.tolist()])
+    assert share > 0.9 if are_round else share < 0.1
+    assert (decompress(blob, counts.shape) == counts).all()
 
 
 def pinned_counts():

@@ -1,14 +1,18 @@
 """The scan takes another path for each type of pixel, brightness and CPU. The peaks must not depend on it."""
 
+from dataclasses import replace
+
 import numba
 import numpy as np
 import pytest
+from scipy import ndimage
 
 import beamloop
 from beamloop.science.compile import simd
 from beamloop.science.geometry import tiled_geometry
-from beamloop.science.reduction.peaks import broad
+from beamloop.science.reduction.peaks import broad, sieve
 from beamloop.science.reduction.peaks.background import new_background
+from beamloop.science.reduction.peaks.plan import make_plan
 from beamloop.science.reduction.photons import Converter, as_raw, frame_of
 from tests.science.frames import add_spots, detector, jungfrau, jungfrau_words, match, scattered, water
 
@@ -57,6 +61,41 @@ def test_a_radial_background_that_saturates_the_sieve_keeps_its_spots_and_makes_
     distance, false = match(hit, at)
     assert np.mean(distance < 2) >= 0.98
     assert false + sum(map(len, blanks)) <= 2
+
+
+@numba.njit(_nrt=False)
+def _sift_band(frames, conversion, rough, plan, thresholds, band, room):
+    return sieve.sift_band(frame_of(frames, 0), conversion, rough, plan, thresholds, band, room)
+
+
+@pytest.mark.parametrize("shape", [(3, 5), (64, 64), (41, 97)])
+@pytest.mark.parametrize(("dtype", "flags"), [("u2", [0xFFFF, 0xFFFE]), ("i4", [-1, -70_000])])
+@pytest.mark.parametrize(("lowest", "highest"), [(-np.inf, np.inf), (1, np.inf), (2, 40)])
+def test_the_sieve_marks_exactly_the_sums_that_are_over_the_limit(shape, dtype, flags, lowest, highest):
+    """Flags, masked pixels and values beyond the geometry's limits count as zero, in any lane of either row."""
+    rng, geometry = np.random.default_rng(3), tiled_geometry(shape, 0.4, 100.0, 9500.0)
+    panel = replace(geometry.panels[0], lowest_value=lowest, highest_value=highest)
+    geometry, bad = replace(geometry, panels=(panel,)), rng.random(shape) < 0.02
+    converter = Converter(geometry, None, bad)
+    plan, conversion = (
+        make_plan(geometry, converter, geometry.panel_map),
+        converter.conversion(np.dtype(dtype)),
+    )
+    room, thresholds = sieve.new_sieve(plan), np.full(1 + plan.levels * len(plan.bin_share), 44, np.float32)
+    for _ in range(20):
+        counts = rng.poisson(np.where(rng.random(shape) < 0.005, rng.choice([20, 40, 40_000], shape), 3))
+        is_flag = rng.random(shape) < 0.01
+        frames, marked = (
+            as_raw(np.where(is_flag, rng.choice(flags, shape), counts).astype(dtype)[None]),
+            set(),
+        )
+        for band in range(len(plan.cell_run)):
+            n_marks = _sift_band(frames, conversion, converter.rough, plan, thresholds, band, room)
+            for row, first, over in room.marks[:n_marks].tolist():
+                marked |= {(row, first + lane) for lane in range(32) if over >> lane & 1}
+        counts[is_flag | bad | (counts < lowest) | (counts > highest)] = 0
+        over = ndimage.convolve(counts, np.ones((3, 3), int))[1:-1, 1:-1] > 44
+        assert {it for it in marked if 0 < it[1] < shape[1] - 1} == set(map(tuple, np.argwhere(over) + 1))
 
 
 @numba.njit(_nrt=False)

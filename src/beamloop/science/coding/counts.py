@@ -10,7 +10,6 @@ from beamloop.science.compile.simd import (
     WIDTH,
     WORDS,
     Lanes,
-    above,
     aligned_zeros,
     as_words,
     bits,
@@ -24,6 +23,7 @@ from beamloop.science.compile.simd import (
     multiply_high,
     places,
     prefetch,
+    prefetch_once,
     rounded,
     store,
     total,
@@ -31,6 +31,7 @@ from beamloop.science.compile.simd import (
 )
 from beamloop.science.compile.word_lanes import (
     any_set,
+    doubled_excess,
     excess,
     ones_where,
     plus,
@@ -60,7 +61,6 @@ MOST_CODED = 2**14 - 1
 _MOST_ROUGH = 253  # Photons. More would not fit 16 bits with their fraction.
 _CHUNK = 4096  # Pixels.
 _MOST_LISTED = 128  # Of a chunk. More lie together, and are then read faster in their groups.
-_NO_COUNT = 0xFFFF  # From `load_narrowed`.
 
 
 class Band(NamedTuple):
@@ -126,8 +126,8 @@ def count_photons(
     span = min(math.floor(conversion.highest), origin + step + reach) - lowest
     # The most by which the rough photons can be off, with the two roundings below.
     doubt = math.ceil(one * (rough.pedestal_error + rough.gain_error * (most + 2 + abs(offset))) + 1.6)
-    # Lifted so, a count is in doubt where its fraction is under twice that.
-    lift = round(one * (0.5 - offset)) + doubt
+    # Lifted so, a count is in doubt where its fraction is within twice that of one.
+    lift = round(one * (0.5 - offset)) - doubt
     will_do = (
         len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
     )
@@ -135,7 +135,7 @@ def count_photons(
     rough_until = n_pixels & -WORDS if will_do and usual and 8 * doubt < one else 0
     narrowed_until = n_pixels & -WORDS if usual and _are_counts(frame, conversion, rough) else 0
     codes, large, unsure_at, is_unsure = band
-    bounds = lowest, span, (most + 1) * one - 1, 2 * doubt
+    bounds = lowest, span, most, one - 1 - 2 * doubt
     for first in range(start, stop, _CHUNK):
         end, moved = min(first + _CHUNK, stop), bring(frame.planes, first, _CHUNK) - first
         rough_end = max(min(end, rough_until), first)
@@ -143,9 +143,8 @@ def count_photons(
         _count_roughly(words, rough, first, bounds, lift, codes[first - start :], is_unsure)
         n_unsure = 0
         for vector in range(0, len(words) // WORDS, WORDS):
-            unsure = (
-                bits(load_words(is_unsure, vector) != 0) & (1 << min(len(words) // WORDS - vector, WORDS)) - 1
-            )
+            doubts = load_words(is_unsure, vector) | load_words(rough.has_wild, first // WORDS + vector)
+            unsure = bits(doubts != 0) & (1 << min(len(words) // WORDS - vector, WORDS)) - 1
             while unsure:
                 pixel, unsure = first + (vector + lowest_bit(unsure)) * WORDS, unsure & unsure - 1
                 prefetch_constants(conversion, pixel)
@@ -177,25 +176,26 @@ def _count_roughly(
 ) -> None:
     """Fill in the codes of these words, which start at pixel `first`. For each vector, say if it `is_unsure`.
 
-    `bounds` are the lowest word, the span of words, the most photons and the least fraction that are sure.
+    `bounds` are the lowest word, the span of words, the most photons and the greatest fraction that are sure.
     """
     lowest, span = filled_words(bounds[0]), filled_words(bounds[1])
-    most, least = filled_words(bounds[2]), filled_words(bounds[3])
+    most = filled_words(
+        bounds[2] << 8 | 2 * bounds[3]
+    )  # Doubled, the count and the fraction each fill a byte.
     pedestals, gains = rough.pedestal[first:], rough.gain[first:]
     origin, step = int(rough.pedestal_origin) - bounds[0], int(rough.pedestal_step)
     scale = 1 << max(rough.shift, 0)
     for place in range(0, len(words), WORDS):
+        prefetch_once(words, place + _CHUNK)  # So that the constants can stay in the cache.
+        prefetch(pedestals, place + _CHUNK)
+        prefetch(gains, place + _CHUNK)
         value = load_words(words, place) - lowest
         pedestal, gain = load_words(pedestals, place), load_words(gains, place)
         adu = (value - origin - pedestal * step) * scale
         photons = multiply_high(adu, plus(gain * rough.gain_step, filled_words(rough.gain_origin))) + lift
-        unsure = (
-            excess(value, span) | excess(photons, most) | excess(least, photons & (1 << FRACTION_BITS) - 1)
-        )
-        masked = pedestal == 0
+        unsure, masked = excess(value, span) | doubled_excess(photons, most), pedestal == 0
         store(codes, place, where(masked, MASKED_CODE, photons >> FRACTION_BITS))
-        unsure = without(unsure, ones_where(masked)) | ones_where(gain == 0)
-        is_unsure[np.uint64(place) // np.uint64(WORDS)] = any_set(unsure)
+        is_unsure[np.uint64(place) // np.uint64(WORDS)] = any_set(without(unsure, ones_where(masked)))
 
 
 @step(forceinline=True)
@@ -217,15 +217,20 @@ def _narrow(
     counts: Array, conversion: Conversion, rough: Rough, start: int, first: int, end: int, band: Band
 ) -> int:
     """Fill in the codes of these `counts`, from pixel `first` to `end`. Returns how many vectors it lists as unsure."""
-    least, most = math.ceil(conversion.lowest), min(math.floor(conversion.highest), MOST_CODED)
+    least, most = (
+        min(math.ceil(conversion.lowest), LARGE_CODE),
+        min(math.floor(conversion.highest), MOST_CODED),
+    )
     n_unsure = 0
     for pixel in range(first, end, WORDS):
-        prefetch(counts, pixel - first + _CHUNK)
-        prefetch(counts, pixel - first + _CHUNK + WIDTH)
-        value = load_narrowed(counts, pixel - first, least, 2**31 - 1)
-        known = (load_words(rough.pedestal, pixel) != 0) & (value != _NO_COUNT)
+        prefetch_once(counts, pixel - first + _CHUNK)
+        prefetch_once(counts, pixel - first + _CHUNK + WIDTH)
+        prefetch(rough.pedestal, pixel + _CHUNK)
+        prefetch(rough.gain, pixel + _CHUNK)
+        value = load_narrowed(counts, pixel - first)
+        known = (load_words(rough.pedestal, pixel) != 0) & (value >= least)
         store(band.codes, pixel - start, where(known, value, MASKED_CODE))
-        if bits((above(value, most) & known) | (load_words(rough.gain, pixel) != 1)):
+        if bits(((value > most) & known) | (load_words(rough.gain, pixel) != 1)):
             band.unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
     return n_unsure
 

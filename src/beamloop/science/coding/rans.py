@@ -10,8 +10,6 @@ from beamloop.science.compile.simd import (
     above,
     bits,
     filled_words,
-    larger,
-    load,
     load_words,
     prefetch,
     store,
@@ -25,12 +23,13 @@ from beamloop.science.compile.word_lanes import (
     count_true,
     load_8_words,
     load_chosen,
-    nearest_quotient,
     plus,
+    quotient,
     shifted_down,
     store_chosen,
     truths_of,
     unsigned_high,
+    without,
 )
 from beamloop.science.reduction.photons import Array
 
@@ -42,8 +41,20 @@ TOTAL = 1 << PRECISION
 LOWEST_STATE = 1 << 15
 STATES = 256  # That the encoder uses. With 128 the processor waits for their results. Each takes three bytes.
 PUT_NO_COUNT = 15  # The encoder's own number for `NO_COUNT`. That for `ESCAPE` is the number of bins in use.
-# The places in `entries`: each symbol's frequency and start, and then the decoder's own table.
+# The places in `entries`: each symbol's frequency and start, and then the decoder's own table. In its place,
+# the encoder has the number of bins in use, and whether all frequencies are round.
 _FREQUENCY, _START, _TREE, ENTRIES = (SYMBOLS * it for it in (0, 1, 2, 4))
+N_BINS, _ARE_ROUND = _TREE, _TREE + 1
+_ROUND_BITS = 5  # With a quotient's 19, they fill the mantissa of a float32.
+
+
+@step(forceinline=True)
+def round_step(frequency: int) -> int:
+    """The distance from this round frequency to the next. A table of round ones is quicker to code with."""
+    below = frequency >> _ROUND_BITS
+    for distance in 1, 2, 4:
+        below |= below >> distance
+    return below + 1
 
 
 @step(forceinline=True)
@@ -58,16 +69,18 @@ def _prepare(frequencies: Array, has_mask: bool, entries: Array) -> None:
 
 
 @step()
-def prepare_to_put(frequencies: Array, has_mask: bool, entries: Array) -> int:
-    """For the encoder's own numbers of symbols. Returns how many bins are in use."""
+def prepare_to_put(frequencies: Array, has_mask: bool, entries: Array) -> None:
+    """For the encoder's own numbers of symbols."""
     _prepare(frequencies, has_mask, entries)
-    n_bins = 1
+    entries[_ARE_ROUND], n_bins = True, 1
+    for frequency in frequencies[:SYMBOLS]:
+        entries[_ARE_ROUND] &= frequency <= (frequency & -frequency) << _ROUND_BITS
     while n_bins < BINS and frequencies[n_bins]:
         n_bins += 1
     for first in _FREQUENCY, _START:
         escape, no_count = entries[first + ESCAPE], entries[first + NO_COUNT]
         entries[first + n_bins], entries[first + PUT_NO_COUNT] = escape, no_count
-    return n_bins
+    entries[N_BINS] = n_bins
 
 
 @step()
@@ -106,31 +119,34 @@ def _refilled(high: Lanes, low: Lanes, data: Array, at: int) -> tuple[Lanes, Lan
 
 
 @step(forceinline=True)
-def put_symbols(
-    symbols: Array,
-    entries: Array,
-    states: Array,
-    data: Array,
-    at: int,
-    upcoming: tuple[Array, Array, Array],
-    pixel: int,
-) -> int:
-    """Returns the new end of `data`. Meanwhile a tile's worth of `upcoming`, from `pixel` on, is prefetched."""
+def put_symbols(symbols: Array, entries: Array, states: Array, data: Array, at: int) -> int:
+    """Returns the new end of `data`."""
+    if entries[_ARE_ROUND]:  # Each kind of table gets a loop of its own.
+        return _put_symbols(symbols, entries, states, data, at, True)
+    return _put_symbols(symbols, entries, states, data, at, False)
+
+
+@step(forceinline=True)
+def _put_symbols(symbols: Array, entries: Array, states: Array, data: Array, at: int, are_round: bool) -> int:
     frequencies, starts = load_words(entries, _FREQUENCY), load_words(entries, _START)
-    reciprocals = 1 / larger(load(entries, _FREQUENCY), 1)
     for place in range(0, TILE, SIDE):
-        prefetch(upcoming[0], pixel + place)
-        prefetch(upcoming[1], pixel + place)
-        prefetch(upcoming[2], pixel + place)
         symbol, state = load_words(symbols, place), place % STATES
         frequency, start = among_16_words(frequencies, symbol), among_16_words(starts, symbol)
         high, low = load_words(states, STATES + state), load_words(states, state)
         high, low, at = _drained(high, low, high >> 3 >= frequency, data, at)
-        high, quotient = nearest_quotient(high, low, frequency, symbol, reciprocals)
-        rest, low = low - quotient * frequency, quotient << PRECISION
-        too_high = rest >> 15  # Then the quotient falls by one, which may borrow from the high half.
-        store(states, STATES + state, plus(high, where(low == 0, too_high, 0)))
-        store(states, state, plus(plus(low, start), plus(rest, too_high & frequency - TOTAL)))
+        if are_round:
+            # Without its 25th bit, a state is rounded down to a float32. Each multiple of the frequency is one too.
+            high, whole = quotient(high, without(low, high >> 8), frequency, False)
+            low = plus(low, whole * (TOTAL - frequency))
+        else:
+            # The float32 is off by under 0.1, so this is the whole quotient or one more.
+            high, whole = quotient(high, low, frequency, True)
+            rest, low = low - whole * frequency, whole << PRECISION
+            too_high = rest >> 15  # Then the quotient falls by one, which may borrow from the high half.
+            high = plus(high, where(low == 0, too_high, 0))
+            low = plus(low, plus(rest, too_high & frequency - TOTAL))
+        store(states, STATES + state, high)
+        store(states, state, plus(low, start))
     return at
 
 

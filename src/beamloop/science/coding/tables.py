@@ -10,20 +10,46 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.coding.counts import MASKED_CODE, MOST_CODED
-from beamloop.science.coding.rans import BINS, ESCAPE, NO_COUNT, SIDE, SYMBOLS, TILE, TOTAL
+from beamloop.science.coding.rans import (
+    BINS,
+    ESCAPE,
+    NO_COUNT,
+    PRECISION,
+    SIDE,
+    SYMBOLS,
+    TILE,
+    TOTAL,
+    round_step,
+)
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, filled, larger, load, total, where
+from beamloop.science.compile.simd import (
+    above,
+    aligned_zeros,
+    bits,
+    filled_words,
+    load_words,
+    shifted,
+    store,
+    where,
+)
+from beamloop.science.compile.word_lanes import count_true, greatest, plus, unsigned_least, unsigned_total
 from beamloop.science.reduction.photons import Array
 
 BASE, SHIFT, FREQUENCIES, TABLE = 0, 1, 2, 2 + SYMBOLS  # The places in a table, and its length.
 
 # Levels are even in the root of the mean, as photon noise is. They are finer where a pixel takes few bits.
-_FINE_LEVELS, _FINE_STEP, _COARSE_STEP = 24, 1 / 12, 1 / 4
-_LEVELS = 560  # Enough for `MOST_CODED`.
-_CELLS = 256  # Of a histogram. Two more count the pixels beyond them, and the masked ones.
-_BEYOND, _MASKED = _CELLS, _CELLS + 1
-_SAMPLE = SIDE // 2  # Pixels of a tile.
+_FINE_LEVELS, _FINE_STEP, _COARSE_STEP = 24, 1 / 12, 1 / 5
+LEVELS = 660  # Enough for `MOST_CODED`.
+_CELLS = (
+    256  # Of a histogram. More count the pixels beyond them, the masked ones, and those under a tile's mask.
+)
+_BEYOND, _MASKED, _UNCODED = range(_CELLS, _CELLS + 3)
+_SAMPLE = SIDE // 2  # Pixels of a tile: every other one of a row.
+_FIRST_TURNS = 64  # A level's first tile gives half as many samples, its second a third, and so on.
+_GOLDEN_STEP = 40503  # Its multiples spread evenly over 16 bits.
 _ESCAPE_BITS = 8  # About what an escaped count takes, besides its symbol.
+_ROUNDING_LOSS = 0.004  # The most, as a share of the bits, for which a table gets round frequencies.
+_NATS_A_BIT = 0.693
 _GROWTH, _MOST_TILES_A_TABLE = 4, 512
 
 
@@ -33,34 +59,39 @@ class Levels(NamedTuple):
     due: Array  # With this many tiles, the level needs a new table.
     table: Array  # The number of its newest.
     below: Array  # Room for a histogram's running sum.
-    overall: (
-        Array  # Of the sample's lowest bytes since `plain_bits` was called. Larger counts are also beyond.
-    )
+    overall: Array  # Of the sample's lowest bytes since `plain_bits`. Larger counts are also beyond.
+    cells: Array  # Room for those of a row's pixels.
 
 
 def new_levels() -> Levels:
-    sizes = _LEVELS, _LEVELS, _LEVELS, _CELLS + 1, _CELLS + 2
-    return Levels(np.zeros((_LEVELS, _CELLS + 2), np.int32), *(np.zeros(size, np.int32) for size in sizes))
+    n_tiles, due, table = np.zeros((3, LEVELS), np.int32)
+    histograms, overall = np.zeros((LEVELS, _UNCODED + 1), np.int32), np.zeros(_UNCODED + 1, np.int32)
+    below, cells = np.zeros(_CELLS + 1, np.int32), aligned_zeros((SIDE,), np.uint16)
+    return Levels(histograms, n_tiles, due, table, below, overall, cells)
 
 
 @step(forceinline=True)
 def level_of(tile: Array) -> int:
     """From the mean of a part of the tile's counts, which spots do not raise much."""
-    mean = _mean_up_to(tile, MOST_CODED, 17 * WIDTH)
-    root = math.sqrt(max(_mean_up_to(tile, mean + 4 * math.sqrt(abs(mean)) + 4, 5 * WIDTH), 0.0))
+    photons, n_pixels = _add_up(tile, 0, 31, MOST_CODED)
+    mean = photons / max(n_pixels, 1)
+    most = min(int(mean + 4 * math.sqrt(mean) + 4), MOST_CODED)
+    (photons, n_pixels), (more_photons, more_pixels) = _add_up(tile, 1, 8, most), _add_up(tile, 6, 8, most)
+    root = math.sqrt((photons + more_photons) / max(n_pixels + more_pixels, 1))
     fine = _FINE_LEVELS * _FINE_STEP
-    level = root / _FINE_STEP if root < fine else _FINE_LEVELS + (root - fine) / _COARSE_STEP
-    return min(int(level), _LEVELS - 1)
+    level = root * (1 / _FINE_STEP) if root < fine else _FINE_LEVELS + (root - fine) / _COARSE_STEP
+    return min(int(level), LEVELS - 1)
 
 
 @step(forceinline=True)
-def _mean_up_to(tile: Array, most: float, stride: int) -> float:
-    sums, numbers = filled(0), filled(0)
-    for place in range(0, TILE, stride):
-        codes = load(tile, place)
-        sums += where(codes > MASKED_CODE, where(codes < most, codes, most), 0)
-        numbers += where(codes > MASKED_CODE, 1, 0)
-    return float(total(sums) / total(larger(numbers, 1e-9)))
+def _add_up(tile: Array, first: int, stride: int, most: int) -> tuple[int, int]:
+    """The photons of up to four rows, each count taken as 0 to `most`, and the pixels that have a count."""
+    photons, n_masked, n_rows = filled_words(0), 0, 0
+    for row in range(first, SIDE, stride):
+        codes = load_words(tile, row * SIDE)
+        photons = plus(photons, unsigned_least(greatest(codes, filled_words(0)), filled_words(most)))
+        n_masked, n_rows = n_masked + count_true(bits(codes == MASKED_CODE)), n_rows + 1
+    return unsigned_total(photons), n_rows * SIDE - n_masked
 
 
 @step(forceinline=True)
@@ -82,35 +113,26 @@ def add_sample(levels: Levels, level: int, tile: Array, has_mask: bool, number: 
         levels.due[level] = 0
         histogram.fill(0)
     levels.n_tiles[level] += 1
-    overall, fours = levels.overall, tile.view(np.uint64)
-    for turn in range(8 if levels.n_tiles[level] <= 16 else 1):
-        first = (number + number // SIDE + turn & 1) * SIDE + (number + 4 * turn) % SIDE
+    no_count, cells = _UNCODED if has_mask else _MASKED, levels.cells
+    for turn in range(max(_FIRST_TURNS // (levels.n_tiles[level] + 1) - 1, 0), -1, -1):
+        row, odd = divmod((number * _GOLDEN_STEP >> 10) + 13 * turn & 2 * SIDE - 1, 2)
+        codes = load_words(tile, row * SIDE)
+        masked = codes == MASKED_CODE
+        store(
+            cells, 0, where(masked, no_count, unsigned_least(codes - origin >> shift, filled_words(_BEYOND)))
+        )
         for pair in range(_SAMPLE):
-            place = pair * 2 * SIDE + (first + 13 * pair & 2 * SIDE - 1)
-            code = tile[np.uint64(place)]
-            cell = min(np.uint64(code - origin >> shift), np.uint64(_BEYOND))
-            byte = np.uint64(code & _CELLS - 1)
-            if code == MASKED_CODE:
-                if has_mask:
-                    continue
-                cell = byte = np.uint64(_MASKED)
-            histogram[cell] += 1
-            if not turn and _has_other(fours, (place & -run) >> 2, run >> 2, code):
-                overall[byte] += 1
-                if code & -_CELLS and code != MASKED_CODE:
-                    overall[_BEYOND] += 1
-
-
-@step(forceinline=True)
-def _has_other(fours: Array, first: int, count: int, code: int) -> bool:
-    """Whether any of so many times four codes differs from this one."""
-    same, place = np.uint64(code & 0xFFFF) * np.uint64(0x0001_0001_0001_0001), np.uint64(first)
-    if (fours[place] ^ same) | (fours[place + np.uint64(1)] ^ same):
-        return True
-    while (count := count - 1) > 1:
-        if fours[place + np.uint64(count)] != same:
-            return True
-    return False
+            histogram[cells[np.uint64(2 * pair + odd)]] += 1
+    # The last turn's pixels also go into the estimate for format 1.
+    store(cells, 0, where(masked, no_count, codes & _CELLS - 1))
+    changes = bits(codes != shifted(codes, codes))
+    large = bits(above(codes, _CELLS - 1) & (codes != MASKED_CODE)) & 0x5555_5555 << odd
+    for first in range(0, SIDE, 8):
+        if changes >> (first & -run) & (1 << run) - 2:
+            for pair in range(4):
+                levels.overall[cells[np.uint64(first + 2 * pair + odd)]] += 1
+            if large:
+                levels.overall[_BEYOND] += count_true(large >> first & 0xFF)
 
 
 @step()
@@ -121,7 +143,7 @@ def plain_bits(levels: Levels, n_pixels: int) -> float:
     byte, and where the entropy is too low for codes of whole bits.
     """
     overall, weighted, number, n_values = levels.overall, 0.0, 0, 0
-    for cell in range(len(overall)):
+    for cell in range(_UNCODED):
         if overall[cell] and cell != _BEYOND:
             weighted, number, n_values = (
                 weighted + _times_log(overall[cell]),
@@ -180,6 +202,33 @@ def learn(levels: Levels, level: int, table: Array) -> None:
         if frequencies[symbol] > frequencies[commonest]:
             commonest = symbol
     frequencies[commonest] += left
+    _make_round(frequencies, below[1:])
+
+
+@step()
+def _make_round(frequencies: Array, rounded: Array) -> None:
+    """Unless that costs too many bits, as it does where nearly all pixels are empty. `rounded` is room to work."""
+    left, bits_before, bits_lost = TOTAL, 0.0, 0.0
+    for symbol in range(SYMBOLS):
+        rounded[symbol] = frequencies[symbol] & -round_step(frequencies[symbol])
+        left -= rounded[symbol]
+    while left:  # It is a multiple of the least step, so there is always one that fits.
+        neediest, highest = 0, 0.0
+        for symbol in range(SYMBOLS):
+            size = round_step(rounded[symbol])
+            need = frequencies[symbol] / (rounded[symbol] + size / 2)
+            if size <= left and need > highest:
+                neediest, highest = symbol, need
+        size = round_step(rounded[neediest])
+        rounded[neediest], left = rounded[neediest] + size, left - size
+    for symbol in range(SYMBOLS):
+        frequency = frequencies[symbol]
+        if frequency:
+            bits_before += frequency * PRECISION - _times_log(frequency)
+            bits_lost += (frequency - rounded[symbol]) ** 2 / ((frequency + rounded[symbol]) * _NATS_A_BIT)
+    if bits_lost <= _ROUNDING_LOSS * bits_before:
+        for symbol in range(SYMBOLS):
+            frequencies[symbol] = rounded[symbol]
 
 
 @step(forceinline=True)

@@ -41,6 +41,7 @@ from beamloop.science.coding.rans import (
     ENTRIES,
     ESCAPE,
     LOWEST_STATE,
+    N_BINS,
     NO_COUNT,
     PUT_NO_COUNT,
     SIDE,
@@ -58,6 +59,7 @@ from beamloop.science.coding.sealing import CHECKSUM_BYTES
 from beamloop.science.coding.tables import (
     BASE,
     FREQUENCIES,
+    LEVELS,
     SHIFT,
     TABLE,
     Levels,
@@ -68,25 +70,24 @@ from beamloop.science.coding.tables import (
 )
 from beamloop.science.compile.jit import kernel, step
 from beamloop.science.compile.simd import (
-    WIDTH,
     above,
     aligned_zeros,
     bits,
     filled_words,
-    load,
     load_words,
     lowest_bit,
     store,
-    total,
     where,
 )
 from beamloop.science.compile.word_lanes import (
     count_true,
+    greatest,
     ones_where,
     plus,
     shifted_down,
     store_joined,
     unsigned_least,
+    unsigned_total,
 )
 from beamloop.science.reduction.photons import Array
 
@@ -96,7 +97,7 @@ NOT_SMALL = 255
 
 _MOST_BASE, _MOST_SHIFT = 24_576, 8  # So a count in a bin fits an int16.
 _LEAST_FOR_A_MASK = 32  # Masked pixels in a tile. Fewer take less room as symbols.
-_TILES_AT_ONCE = 8  # They stay in the first cache while they are sampled.
+_TILES_AT_ONCE = 4  # They stay in the first cache until they are coded.
 _TABLES, _TILES, _MASKS, _ESCAPES = range(4)
 
 
@@ -111,8 +112,8 @@ class Encoder(NamedTuple):
     states: Array
     levels: Levels
     codes: Array  # Of a few tiles.
-    symbols: Array  # Of one tile, as are the entries.
-    entries: Array
+    symbols: Array  # Of one tile.
+    entries: Array  # Of each level's newest table, for tiles without a mask and with one.
 
 
 def _tiles_in(rows: int, columns: int) -> int:
@@ -136,7 +137,7 @@ def new_encoder(shape: tuple[int, int]) -> Encoder:
         levels=new_levels(),
         codes=aligned_zeros((_TILES_AT_ONCE, TILE), np.int16),
         symbols=aligned_zeros((TILE,), np.int16),
-        entries=aligned_zeros((ENTRIES,), np.int16),
+        entries=aligned_zeros((LEVELS, 2, ENTRIES), np.int16),
     )
 
 
@@ -151,81 +152,68 @@ def begin(encoder: Encoder) -> None:
 
 @step()
 def encode_band(
-    encoder: Encoder,
-    band: Band,
-    n_rows: int,
-    n_columns: int,
-    data: Array,
-    at: int,
-    upcoming: tuple[Array, Array, Array],
-    pixel: int,
-    run: int,
+    encoder: Encoder, band: Band, n_rows: int, n_columns: int, data: Array, at: int, run: int
 ) -> int:
     """Append the band's words to `data`, and return their end. Only the last band's rows need not fill their tiles.
 
-    The arrays in `upcoming` are prefetched from `pixel` on. `run` is for `add_sample`.
+    `run` is for `add_sample`.
     """
     used, levels, across = encoder.used, encoder.levels, -(-n_columns // SIDE)
-    n_tiles, tiles = -(-n_rows // SIDE) * across, encoder.tiles[used[_TILES] :]
-    for first in range(0, n_tiles, _TILES_AT_ONCE):
-        some = tiles[first : min(first + _TILES_AT_ONCE, n_tiles)]
-        for place in range(len(some)):
-            some[place] = _cut_tile(
-                band, n_rows, n_columns, first + place, encoder.codes[place], encoder.symbols
-            )
-        for place in range(len(some)):
-            some[place] += 2 * level_of(encoder.codes[place])
-        for place in range(len(some)):
-            level, has_mask = some[place] >> 1, bool(some[place] & 1)
-            add_sample(levels, level, encoder.codes[place], has_mask, used[_TILES] + first + place, run)
-    n_bins, tile = 0, encoder.codes[0]
-    for number in range(n_tiles):
-        level, has_mask = tiles[number] >> 1, bool(tiles[number] & 1)
-        if levels.n_tiles[level] >= levels.due[level]:
-            learn(levels, level, encoder.tables[used[_TABLES] : used[_TABLES] + TABLE])
-            levels.table[level] = used[_TABLES] // TABLE
-            used[_TABLES] += TABLE
-        tiles[number] = 2 * levels.table[level] + has_mask
-        table = encoder.tables[levels.table[level] * TABLE :]
-        base, shift, corner = (
-            table[BASE],
-            table[SHIFT],
-            (number // across * n_columns + number % across) * SIDE,
-        )
-        if not number or tiles[number] != tiles[number - 1]:
-            n_bins = prepare_to_put(table[FREQUENCIES:], has_mask, encoder.entries)
-        codes, stride = band.codes[corner:], n_columns
-        if has_mask or shift:
-            _cut_tile(band, n_rows, n_columns, number, tile, encoder.symbols)
-            codes, stride = tile, SIDE
-        if _find_symbols(codes, stride, n_bins, base, shift, encoder.symbols):
-            _list_escapes(encoder, n_bins, band, corner, n_columns)
-        if has_mask:
-            for row in range(SIDE):
-                encoder.masks[used[_MASKS] + row] = bits(load_words(tile, row * SIDE) == MASKED_CODE)
-            used[_MASKS] += SIDE
-        if shift:
-            at = put_low_bits(tile, encoder.symbols, n_bins, base, shift, encoder.states, data, at)
-        ahead = pixel + number * TILE
-        at = put_symbols(encoder.symbols, encoder.entries, encoder.states, data, at, upcoming, ahead)
-    used[_TILES] += n_tiles
+    for top in range(0, n_rows, SIDE):
+        for first in range(0, across, _TILES_AT_ONCE):
+            some = encoder.tiles[used[_TILES] :][: min(_TILES_AT_ONCE, across - first)]
+            for place in range(len(some)):
+                left = (first + place) * SIDE
+                some[place] = _cut_tile(band, n_rows, n_columns, top, left, encoder.codes[place])
+            for place in range(len(some)):
+                some[place] += 2 * level_of(encoder.codes[place])
+            for place in range(len(some)):
+                level, has_mask = some[place] >> 1, bool(some[place] & 1)
+                add_sample(levels, level, encoder.codes[place], has_mask, used[_TILES] + place, run)
+            for place in range(len(some)):
+                tile, level, has_mask = encoder.codes[place], some[place] >> 1, some[place] & 1
+                if levels.n_tiles[level] >= levels.due[level]:
+                    _add_table(encoder, level)
+                some[place] = 2 * levels.table[level] + has_mask
+                table, entries = (
+                    encoder.tables[levels.table[level] * TABLE :],
+                    encoder.entries[level, has_mask],
+                )
+                base, shift, n_bins = table[BASE], table[SHIFT], entries[N_BINS]
+                if _find_symbols(tile, n_bins, base, shift, encoder.symbols):
+                    _list_escapes(encoder, n_bins, band, top * n_columns + (first + place) * SIDE, n_columns)
+                if has_mask:
+                    for row in range(SIDE):
+                        encoder.masks[used[_MASKS] + row] = bits(load_words(tile, row * SIDE) == MASKED_CODE)
+                    used[_MASKS] += SIDE
+                if shift:
+                    at = put_low_bits(tile, encoder.symbols, n_bins, base, shift, encoder.states, data, at)
+                at = put_symbols(encoder.symbols, entries, encoder.states, data, at)
+            used[_TILES] += len(some)
     return at
 
 
 @step(forceinline=True)
-def _cut_tile(band: Band, n_rows: int, n_columns: int, number: int, tile: Array, room: Array) -> bool:
-    """Copy the band's tile of this number. Returns whether it needs a mask, as one on the frame's edge does."""
-    top, left = divmod(number, -(-n_columns // SIDE))
-    height, width = n_rows - top * SIDE, n_columns - left * SIDE
-    codes = band.codes[(top * n_columns + left) * SIDE :]
+def _add_table(encoder: Encoder, level: int) -> None:
+    used, table = encoder.used, encoder.tables[encoder.used[_TABLES] :][:TABLE]
+    learn(encoder.levels, level, table)
+    encoder.levels.table[level] = used[_TABLES] // TABLE
+    used[_TABLES] += TABLE
+    for has_mask in range(2):
+        prepare_to_put(table[FREQUENCIES:], bool(has_mask), encoder.entries[level, has_mask])
+
+
+@step(forceinline=True)
+def _cut_tile(band: Band, n_rows: int, n_columns: int, top: int, left: int, tile: Array) -> bool:
+    """Copy the band's tile with this corner. Returns whether it needs a mask, as one on the frame's edge does."""
+    height, width, codes = n_rows - top, n_columns - left, band.codes[top * n_columns + left :]
     if height >= SIDE and width >= SIDE:
         masked = filled_words(0)  # In each column.
         for row in range(SIDE):
             line = load_words(codes, row * n_columns)
             store(tile, row * SIDE, line)
             masked = masked - ones_where(line == MASKED_CODE)
-        store(room, 0, masked)
-        return bool(total(load(room, 0) + load(room, WIDTH)) >= _LEAST_FOR_A_MASK)
+        return bool(unsigned_total(masked) >= _LEAST_FOR_A_MASK)
     tile.fill(MASKED_CODE)
     for row in range(min(height, SIDE)):
         for column in range(min(width, SIDE)):
@@ -234,16 +222,16 @@ def _cut_tile(band: Band, n_rows: int, n_columns: int, number: int, tile: Array,
 
 
 @step(forceinline=True)
-def _find_symbols(codes: Array, stride: int, n_bins: int, base: int, shift: int, symbols: Array) -> bool:
+def _find_symbols(tile: Array, n_bins: int, base: int, shift: int, symbols: Array) -> bool:
     """By the encoder's own numbers, none of which has a frequency of zero. Returns whether there is an escape."""
-    escape, nearest = filled_words(n_bins), filled_words(1)
-    for row in range(SIDE):
-        line = load_words(codes, row * stride)
+    escape, highest = filled_words(n_bins), filled_words(0)
+    for place in range(0, TILE, SIDE):
+        line = load_words(tile, place)
         binned = unsigned_least(shifted_down(line - base, np.int64(shift)) if shift else line - base, escape)
-        line = binned | ones_where(line == MASKED_CODE) & PUT_NO_COUNT
-        store(symbols, row * SIDE, line)
-        nearest = unsigned_least(nearest, line - escape)
-    return bool(bits(nearest == 0))
+        line = binned | ones_where(line == MASKED_CODE)
+        store(symbols, place, line & PUT_NO_COUNT)
+        highest = greatest(highest, line)
+    return bool(bits(highest == escape))
 
 
 @step(forceinline=True)

@@ -166,6 +166,11 @@ def _as_words(builder: Any, stored: Any) -> Any:
 
 
 def _fenced(builder: Any, lanes: Any) -> Any:
+    """The same lanes, but the compiler forgets where they came from.
+
+    Without AVX-512 it packs truth values into bytes when it narrows a comparison or moves one past a branch, and
+    unpacking them costs more than the work itself.
+    """
     floats = builder.bitcast(lanes, LAYOUTS[_FLOATS])
     return builder.bitcast(
         call_llvm(builder, f"arithmetic.fence.v{WIDTH}f32", floats.type, floats), lanes.type
@@ -241,21 +246,12 @@ def load_words(*call: Any) -> Any:
 
 
 @operation(WORD_LANES)
-def load_narrowed(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`load_narrowed(array, index, lowest, highest)`, from int32: at most 0xFFFE, or 0xFFFF if out of that range."""
-    counts = _read(WORDS, context, builder, signature, values)
-    lowest, highest = (
-        spread(builder, context.cast(builder, values[at], signature.args[at], types.int32), WORDS)
-        for at in (2, 3)
-    )
-    within = builder.and_(
-        builder.icmp_signed(">=", counts, lowest), builder.icmp_signed("<=", counts, highest)
-    )
-    fitting = call_llvm(builder, f"smin.v{WORDS}i32", counts.type, counts, counts.type(0xFFFE))
-    chosen = builder.select(within, fitting, counts.type(0xFFFF))
-    halves = (_fenced(builder, pick(builder, chosen, chosen, range(at, at + WIDTH))) for at in (0, WIDTH))
-    first, second = (builder.bitcast(half, LAYOUTS[WORD_LANES]) for half in halves)
-    return pick(builder, first, second, range(0, 2 * WORDS, 2))
+def load_narrowed(*call: Any) -> Any:
+    """Like `load_words`, from int32. They saturate."""
+    counts = _read(WORDS, *call)
+    for name, bound in ("smin", 2**15 - 1), ("smax", -(2**15)):
+        counts = call_llvm(call[1], f"{name}.v{WORDS}i32", counts.type, counts, counts.type(bound))
+    return _fenced(call[1], call[1].trunc(counts, LAYOUTS[WORD_LANES]))
 
 
 @operation(WORD_LANES)
@@ -273,29 +269,10 @@ def filled_words(*call: Any) -> Any:
     return _lanes(*call)[0]
 
 
-@operation(None)
-def fenced(_: Any, builder: Any, __: Any, values: Any) -> Any:
-    """The same lanes, but the compiler forgets where they came from.
-
-    Without AVX-512 it packs truth values into bytes when it narrows a comparison or moves one past a branch, and
-    unpacking them costs more than the work itself.
-    """
-    return _fenced(builder, values[0])
-
-
 @operation(WORD_TRUTHS)
 def above(*call: Any) -> Any:
     """`above(one, other)`, with both taken as unsigned."""
     return call[1].icmp_unsigned(">", *_lanes(*call))
-
-
-@operation(WORD_TRUTHS)
-def outside(*call: Any) -> Any:
-    """`outside(words, lowest, span)`: not within `lowest` to `lowest + span`, all taken as unsigned."""
-    builder, (words, lowest, span) = call[1], _lanes(*call)
-    # AVX2 compares only signed words, so the range is moved to begin at the lowest of those.
-    lowest, span = (_fenced(builder, builder.xor(it, it.type(-(2**15)))) for it in (lowest, span))
-    return builder.icmp_signed(">", builder.sub(words, lowest), span)
 
 
 @operation(WORD_LANES)
@@ -362,14 +339,6 @@ def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         )
         lanes = builder.trunc(whole, _vector_of(context.get_data_type(dtype), lanes.type.count))
     return _write(context, builder, signature, values, lanes)
-
-
-@operation(types.none)
-def accumulate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`accumulate(array, index, lanes)`: add sixteen floats to an array of float64, from that place on."""
-    before = _read(WIDTH, context, builder, signature, values)
-    after = builder.fadd(before, builder.fpext(values[2], before.type))
-    return _write(context, builder, signature, values, after)
 
 
 def _write(context: Any, builder: Any, signature: Any, values: Any, lanes: Any) -> Any:

@@ -67,6 +67,26 @@ def unsigned_least(_: Any, builder: Any, __: Any, values: Any) -> Any:
 
 
 @operation(WORD_LANES)
+def unsigned_greatest(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`unsigned_greatest(one, other)`."""
+    return call_llvm(builder, f"umax.v{WORDS}i16", _WORDS, *values)
+
+
+@operation(WORD_LANES)
+def greatest(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`greatest(one, other)`."""
+    return call_llvm(builder, f"smax.v{WORDS}i16", _WORDS, *values)
+
+
+@operation(types.int64)
+def unsigned_total(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`unsigned_total(words)`."""
+    pairs = builder.bitcast(values[0], _PAIRS)
+    pairs = builder.add(builder.and_(pairs, _PAIRS(0xFFFF)), builder.lshr(pairs, _PAIRS(16)))
+    return builder.zext(call_llvm(builder, f"vector.reduce.add.v{WORDS // 2}i32", _I32, pairs), _I64)
+
+
+@operation(WORD_LANES)
 def excess(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`excess(one, other)`: by how much `one` is above `other`, or 0. Both are taken as unsigned."""
     return _fenced(builder, call_llvm(builder, f"usub.sat.v{WORDS}i16", _WORDS, *values))
@@ -83,6 +103,24 @@ def ones_where(_: Any, builder: Any, __: Any, values: Any) -> Any:
 def without(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`without(one, other)` is `one & ~other`."""
     return builder.and_(values[0], builder.not_(values[1]))
+
+
+@operation(WORD_LANES)
+def where_positive(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`where_positive(words, others)`: zero where `others` are. None of those may be negative."""
+    if "+avx2" in _FEATURES and "+avx512bw" not in _FEATURES:
+        return _in_registers(builder, "psign.w", _I16, *values)
+    return builder.select(builder.icmp_signed("==", values[1], _WORDS(0)), _WORDS(0), values[0])
+
+
+@operation(WORD_LANES)
+def doubled_excess(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`doubled_excess(words, bounds)`: the `excess` of each byte of twice the words, unsigned and saturated."""
+    doubled = call_llvm(builder, f"uadd.sat.v{WORDS}i16", _WORDS, values[0], values[0])
+    both = (builder.bitcast(it, _BYTES) for it in (doubled, values[1]))
+    return builder.bitcast(
+        _fenced(builder, call_llvm(builder, f"usub.sat.v{2 * WORDS}i8", _BYTES, *both)), _WORDS
+    )
 
 
 @operation(types.boolean)
@@ -125,45 +163,48 @@ def _fenced(builder: Any, vector: Any) -> Any:
     )
 
 
-def _spliced(builder: Any, low: Any, high: Any) -> Any:
-    """The low halves of sixteen int32, with the high halves of sixteen others."""
+def _in_registers(builder: Any, name: str, element: Any, *vectors: Any) -> Any:
+    """The instruction of AVX2 with this name, on each half of the vectors."""
+    count, result = vectors[0].type.count // 2, ir.VectorType(element, 256 // element.width)
+    halves = ([pick(builder, it, it, range(first, first + count)) for it in vectors] for first in (0, count))
+    return _in_a_row(builder, [call_llvm(builder, f"x86.avx2.{name}", result, *half) for half in halves])
+
+
+def _as_reals(builder: Any, high: Any, low: Any, first: int) -> Any:
+    """The int32 with these halves, for four lanes of every eight. That is the order in which processors unpack."""
+    halves = (it + half for it in range(WORDS) if it & 4 == first for half in (0, WORDS))
+    return builder.sitofp(builder.bitcast(_fenced(builder, pick(builder, low, high, halves)), _PAIRS), _REALS)
+
+
+def _packed(builder: Any, one: Any, other: Any) -> Any:
+    """Back into the order from before `_as_reals`, for int32 that fit unsigned words."""
     if "+avx512bw" in _FEATURES:
-        return builder.xor(high, builder.and_(_fenced(builder, _PAIRS(0xFFFF)), builder.xor(low, high)))
-    low, high = (_fenced(builder, builder.bitcast(it, _WORDS)) for it in (low, high))
-    words = pick(builder, low, high, (it + it % 2 * WORDS for it in range(WORDS)))
-    return builder.bitcast(_fenced(builder, words), _PAIRS)
+        return call_llvm(builder, "x86.avx512.packusdw.512", _WORDS, one, other)
+    if "+avx2" in _FEATURES:
+        return _in_registers(builder, "packusdw", _I16, one, other)
+    order = (it // 8 * 4 + it % 4 + (it & 4) * 4 for it in range(WORDS))
+    return builder.trunc(pick(builder, one, other, order), _WORDS)
 
 
 @operation(types.UniTuple(WORD_LANES, 2))
-def nearest_quotient(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`nearest_quotient(high, low, divisors, places, reciprocals)`: its bits from 4 on, and its bits from 0 on.
+def quotient(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    """`quotient(high, low, divisors, to_nearest)`: its bits from 4 on, and its bits from 0 on.
 
-    The numbers are int32, given as their halves. Each of the `divisors` has its reciprocal at its place among those
-    sixteen floats, and the processor takes whichever is quicker. A quotient under 2 ** 19 is off by under 0.1 before
-    it is rounded. So the result is the whole quotient, or one more.
+    The numbers are int32, given as their halves. They are divided in float32, and the result is rounded down or to the
+    nearest. It must be under 2 ** 20.
     """
-    high, low, divisors, places = (builder.bitcast(it, _PAIRS) for it in values[:4])
-    half, rounder, quotients = _PAIRS(16), _REALS(2.0**23), []
-    for number, divisor, place in (  # The even lanes, and then the odd ones.
-        (_spliced(builder, low, builder.shl(high, half)), builder.and_(divisors, _PAIRS(0xFFFF)), places),
-        (
-            _spliced(builder, builder.lshr(low, half), high),
-            *(builder.lshr(it, half) for it in (divisors, places)),
-        ),
-    ):
-        real = builder.sitofp(number, _REALS)
-        if "+avx512bw" in _FEATURES:
-            factor = call_llvm(builder, "x86.avx512.permvar.sf.512", _REALS, values[4], place)
-            real = call_llvm(builder, "fmuladd.v16f32", _REALS, real, factor, rounder)
-        else:
-            real = builder.fadd(builder.fdiv(real, builder.sitofp(divisor, _REALS)), rounder)
-        quotients.append(builder.bitcast(real, _PAIRS))  # The sum has the whole number in its lowest bits.
-    even, odd = quotients
-    parts = (
-        _spliced(builder, builder.lshr(even, _PAIRS(bit)), builder.shl(odd, _PAIRS(16 - bit)))
-        for bit in (4, 0)
-    )
-    return context.make_tuple(builder, signature.return_type, [builder.bitcast(it, _WORDS) for it in parts])
+    high, low, divisors, to_nearest = values
+    wholes = []
+    for first in 0, 4:
+        real = builder.fdiv(
+            _as_reals(builder, high, low, first), _as_reals(builder, _WORDS(0), divisors, first)
+        )
+        wholes.append(
+            builder.fptosi(builder.select(to_nearest, builder.fadd(real, _REALS(0.5)), real), _PAIRS)
+        )
+    upper = _packed(builder, *(builder.lshr(it, _PAIRS(4)) for it in wholes))
+    lower = _packed(builder, *(_fenced(builder, builder.and_(it, _PAIRS(0xFFFF))) for it in wholes))
+    return context.make_tuple(builder, signature.return_type, [upper, lower])
 
 
 def _in_a_row(builder: Any, parts: list[Any]) -> Any:

@@ -97,17 +97,6 @@ def bring(store: Array, pixel: int, count: int) -> int:
     return _bring(store, pixel, count)
 
 
-@step()
-def copy_sample(store: Array, window: Array, pixels: Array, slots: Array, samples: Array) -> None:
-    """`samples[slots] = frame[pixels]`, for pixels in the order of memory."""
-    first = stop = 0
-    for i in range(len(pixels)):
-        if pixels[i] >= stop:
-            _bring(store, pixels[i], 1)
-            first, stop = store[_FIRST], store[_STOP]
-        samples[slots[i]] = window[np.uint64(pixels[i] - first)]
-
-
 @kernel()
 def _bring_all(store: Array) -> None:
     _bring(store, 0, store[_PIXELS])

@@ -395,8 +395,7 @@ def prefetch_constants(conversion: Conversion, pixel: int) -> None:
 
 
 @step(forceinline=True)
-def prefetch_pixel(frame: Raw, conversion: Conversion, pixel: int) -> None:
-    """Its value, and its constants of the first stage."""
+def prefetch_value(frame: Raw, pixel: int) -> None:
     if not len(frame.planes):
         if len(frame.words):
             prefetch(frame.words, pixel)
@@ -404,6 +403,12 @@ def prefetch_pixel(frame: Raw, conversion: Conversion, pixel: int) -> None:
             prefetch(frame.wide, pixel)
         else:
             prefetch(frame.real, pixel)
+
+
+@step(forceinline=True)
+def prefetch_pixel(frame: Raw, conversion: Conversion, pixel: int) -> None:
+    """Its value, and its constants of the first stage."""
+    prefetch_value(frame, pixel)
     prefetch(conversion.scale, pixel)
     if len(conversion.pedestal):
         prefetch(conversion.pedestal, pixel)

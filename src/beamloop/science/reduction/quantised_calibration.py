@@ -32,6 +32,7 @@ class Rough(NamedTuple):
     pedestal_error: float  # The most that a code is off, in photons.
     # In photons an ADU, times 2 ** (16 + FRACTION_BITS - shift). Code 0: use the exact constants.
     gain: Array
+    has_wild: Array  # For each vector of pixels, 1 if it has that code.
     gain_origin: int
     gain_step: int
     gain_error: float  # Likewise, for each photon.
@@ -80,6 +81,9 @@ def rough_constants(
             (low - step + step * pedestal_codes[:-WORDS].astype(np.float32) - pedestal) * scale, coded
         ),
         gain=keep(gain_codes),
+        has_wild=np.pad(
+            np.logical_or.reduceat(gain_codes[:-WORDS] == 0, np.arange(0, len(scale), WORDS)), (0, WORDS)
+        ).view(np.uint8),
         gain_origin=gain_origin,
         gain_step=gain_step,
         gain_error=_worst(

@@ -17,15 +17,21 @@ from beamloop.science.compile.simd import (
     filled,
     load,
     magnitude,
-    prefetch,
     root,
     store,
     total,
     where,
 )
-from beamloop.science.formats.planes import copy_sample
-from beamloop.science.reduction.peaks.plan import SAMPLES_PER_BIN, Plan
-from beamloop.science.reduction.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.reduction.peaks.plan import LINE, SAMPLES_PER_BIN, Plan
+from beamloop.science.reduction.photons import (
+    Array,
+    Conversion,
+    Raw,
+    prefetch_pixel,
+    prefetch_value,
+    raw_lanes,
+    to_photons,
+)
 from beamloop.science.reduction.shared_tables import shared
 
 LEAST_VARIANCE = 0.01  # The sample cannot tell a background that is lower than this from none.
@@ -33,7 +39,7 @@ MOST_DRIFT = 12  # Of a pedestal, in photons.
 
 _CLIPPING_ROUNDS = 4
 _SOLVENT_SHELLS = 16
-_SAMPLES_AHEAD = 256
+_LINES_AHEAD = 24
 
 
 class Background(NamedTuple):
@@ -44,15 +50,17 @@ class Background(NamedTuple):
     samples: Array  # Flattened (SAMPLES_PER_BIN, bins), in photons. NaN: no sample.
     sums: Array  # (3, bins): count, sum and sum of squares.
     running: Array  # (3, bins + 1): cumulative count, sum, and squared deviation from each bin's own mean.
+    lines: Array  # The raw values of the plan's lines.
 
 
-def new_background(n_bins: int) -> Background:
+def new_background(n_bins: int, n_lines: int = 0) -> Background:
     return Background(
         mean=np.zeros(n_bins, np.float32),
         variance=np.zeros(n_bins, np.float32),
         samples=aligned_zeros((SAMPLES_PER_BIN * n_bins,), np.float32),
         sums=np.zeros((3, n_bins), np.float32),
         running=np.zeros((3, n_bins + 1)),
+        lines=aligned_zeros((n_lines * LINE,), np.float32),
     )
 
 
@@ -68,7 +76,7 @@ def sample_conversion(
 @step()
 def estimate_background(frame: Raw, conversion: Conversion, plan: Plan, background: Background) -> None:
     """`conversion` is the sample's."""
-    _gather(frame, conversion, plan, background.samples)
+    _gather(frame, conversion, plan, background.lines, background.samples)
     fit_profile(background)
 
 
@@ -87,28 +95,18 @@ def fit_profile(background: Background) -> None:
 
 
 @step()
-def _gather(frame: Raw, conversion: Conversion, plan: Plan, samples: Array) -> None:
-    if len(frame.planes):
-        if len(frame.words):
-            copy_sample(frame.planes, frame.words, plan.sample_pixel, plan.sample_slot, samples)
-        else:
-            copy_sample(frame.planes, frame.wide, plan.sample_pixel, plan.sample_slot, samples)
-    elif len(frame.words):
-        _copy_sample(frame.words, plan.sample_pixel, plan.sample_slot, samples)
-    elif len(frame.wide):
-        _copy_sample(frame.wide, plan.sample_pixel, plan.sample_slot, samples)
-    else:
-        _copy_sample(frame.real, plan.sample_pixel, plan.sample_slot, samples)
+def _gather(frame: Raw, conversion: Conversion, plan: Plan, lines: Array, samples: Array) -> None:
+    """Whole lines are copied first, which takes a third of the time that fetching each pixel from the frame does."""
+    for number, pixel in enumerate(plan.lines):
+        if number + _LINES_AHEAD < len(plan.lines):
+            for at in 0, LINE - 1:
+                prefetch_value(frame, plan.lines[number + _LINES_AHEAD] + at)
+        for at in range(0, LINE, WIDTH):
+            store(lines, number * LINE + at, raw_lanes(frame, pixel + at))
+    for slot in range(len(samples)):
+        samples[slot] = lines[plan.slot_place[slot]]
     for slot in range(0, len(samples), WIDTH):
         store(samples, slot, to_photons(load(samples, slot), conversion, slot))
-
-
-@step()
-def _copy_sample(raw: Array, pixel: Array, slot: Array, samples: Array) -> None:
-    for i in range(len(pixel)):
-        if i % 4 == 0 and i + _SAMPLES_AHEAD < len(pixel):
-            prefetch(raw, pixel[i + _SAMPLES_AHEAD])
-        samples[slot[i]] = raw[pixel[i]]
 
 
 @step()
@@ -211,6 +209,9 @@ def count_dark_panels(frame: Raw, conversion: Conversion, plan: Plan, background
     """Panels with a block that gives only flags, or next to nothing where the background says it should."""
     n_dark, last_dark = 0, -1
     for block in range(len(plan.probes)):
+        for pixel in plan.probes[min(block + 2, len(plan.probes) - 1)]:
+            prefetch_pixel(frame, conversion, pixel)
+            prefetch_pixel(frame, conversion, pixel + WIDTH - 1)
         seen = expected = filled(0)
         any_valid = 0
         for probe in range(plan.probes.shape[1]):

@@ -14,7 +14,6 @@ from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import (
     WIDTH,
     Lanes,
-    accumulate,
     aligned_zeros,
     bits,
     filled,
@@ -57,7 +56,7 @@ class Blocks(NamedTuple):
 def new_blocks() -> Blocks:
     return Blocks(
         np.zeros((_BLOCKS, _BLOCKS, 4)),
-        aligned_zeros((4, _COLUMNS), np.float64),
+        aligned_zeros((4, _COLUMNS), np.float32),
         aligned_zeros((_COLUMNS,), np.float32),
         aligned_zeros((2 * WIDTH,), np.float32),
     )
@@ -160,16 +159,16 @@ def _add_up(
     for y in range(up, up + _ROWS_AHEAD):
         prefetch_run(frame, conversion, radial, y * columns + first, end - first)
     for down in range(_BLOCKS):
-        for at in range(0, _COLUMNS, WIDTH):
-            store(tops, at, filled(0))
-            for what in range(len(by_column)):
-                for x in range(WIDTH):
-                    by_column[what, np.uint32(at + x)] = 0
-        for y in range(max(up + down * side, 0), min(up + (down + 1) * side, rows)):
-            if y + _ROWS_AHEAD < up + width:
-                prefetch_run(frame, conversion, radial, (y + _ROWS_AHEAD) * columns + first, end - first)
-            for x in range(first, end, WIDTH):
-                pixel, at = y * columns + x, x - left
+        top, bottom = max(up + down * side, 0), min(up + (down + 1) * side, rows)
+        for y in range(top + _ROWS_AHEAD, min(bottom + _ROWS_AHEAD, up + width)):
+            prefetch_run(frame, conversion, radial, y * columns + first, end - first)
+        if end - first < width:
+            by_column.fill(0)
+            tops.fill(0)
+        for x in range(first, end, WIDTH):
+            excesses = means = variances = counts = highest = filled(0)
+            for y in range(top, bottom):
+                pixel = y * columns + x
                 rings = load_clipped(radial, pixel)
                 # A neighbour in the array that lies at quite another radius is on another panel.
                 wanted = (places() < end - x) & (magnitude(rings - middle) <= width)
@@ -184,11 +183,14 @@ def _add_up(
                 excess = to_photons(raw_lanes(frame, pixel), conversion, pixel) - mean
                 known = wanted & (excess == excess)
                 excess = where(known, excess, 0)
-                accumulate(by_column, _EXCESS * _COLUMNS + at, excess)
-                accumulate(by_column, _MEAN * _COLUMNS + at, where(known, mean, 0))
-                accumulate(by_column, _VARIANCE * _COLUMNS + at, where(known, variance, 0))
-                accumulate(by_column, _COUNT * _COLUMNS + at, where(known, 1, 0))
-                store(tops, at, larger(excess, load(tops, at)))
+                excesses, highest = excesses + excess, larger(excess, highest)
+                means, variances = means + where(known, mean, 0), variances + where(known, variance, 0)
+                counts += where(known, 1, 0)
+            store(by_column, _EXCESS * _COLUMNS + x - left, excesses)
+            store(by_column, _MEAN * _COLUMNS + x - left, means)
+            store(by_column, _VARIANCE * _COLUMNS + x - left, variances)
+            store(by_column, _COUNT * _COLUMNS + x - left, counts)
+            store(tops, x - left, highest)
         _join_columns(by_column, tops, side, blocks.sums[down])
 
 

@@ -10,7 +10,18 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.compile.jit import step
-from beamloop.science.compile.simd import WIDTH, bits, filled, load, magnitude, rounded, total, where
+from beamloop.science.compile.simd import (
+    WIDTH,
+    bits,
+    filled,
+    load,
+    magnitude,
+    places,
+    rounded,
+    store,
+    total,
+    where,
+)
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, fit_profile, pooled
 from beamloop.science.reduction.peaks.photon_noise import SURE_ERRORS, mean_less_variance, module_blocks
 from beamloop.science.reduction.peaks.plan import Plan, of_slots
@@ -34,7 +45,8 @@ _STEEP = (
 
 
 class ModuleSamples(NamedTuple):
-    slots: Array  # (modules, samples): places in the background's sample, or -1.
+    slots: Array  # (modules, samples): places in the background's sample.
+    counts: Array  # How many of those each module has.
     photons: Array  # Room for one module's.
     module: Array  # Of each place in the background's sample, or -1.
     blocks: Array  # See `module_blocks`.
@@ -44,11 +56,11 @@ def module_samples(plan: Plan, n_modules: int) -> ModuleSamples:
     module = of_slots(plan.module_map, plan)
     largest = int(np.bincount(module[module >= 0], minlength=1).max())
     width = min(max(largest + -largest % WIDTH, _SAMPLES_A_MODULE), _MOST_SAMPLES_A_MODULE)
-    slots = np.full((n_modules, width), -1, np.int32)
+    slots, counts = np.zeros((n_modules, width), np.uint32), np.zeros(n_modules, np.int64)
     for number, own in enumerate(slots):
         first = np.flatnonzero(module == number)[:width]
-        own[: len(first)] = first
-    return ModuleSamples(slots, np.zeros(width, np.float32), module, module_blocks(plan, n_modules))
+        own[: len(first)], counts[number] = first, len(first)
+    return ModuleSamples(slots, counts, np.zeros(width, np.float32), module, module_blocks(plan, n_modules))
 
 
 @step()
@@ -164,12 +176,11 @@ def _goes_below(photons: Array, zero: float) -> bool:
 def _above_its_rings(background: Background, modules: ModuleSamples, module: int) -> float:
     """By how many photons a module's samples exceed the mean of their rings, in which they count themselves."""
     count = excess = 0.0
-    for slot in modules.slots[module]:
-        if slot >= 0:
-            ring = slot % len(background.mean)
-            above = background.samples[slot] - background.mean[ring]
-            if above * above < SURE_ERRORS**2 * background.variance[ring]:
-                count, excess = count + 1, excess + above
+    for slot in modules.slots[module, : modules.counts[module]]:
+        ring = slot % len(background.mean)
+        above = background.samples[slot] - background.mean[ring]
+        if above * above < SURE_ERRORS**2 * background.variance[ring]:
+            count, excess = count + 1, excess + above
     return excess / max(count, 1.0)
 
 
@@ -254,6 +265,8 @@ def _most_begin_above(background: Background, modules: ModuleSamples, offset: fl
     """Whether most modules have no pixels at `offset`, and light cannot be the reason."""
     votes, voters, photons = 0, 0, modules.photons[:_SAMPLES_A_MODULE]
     for module in range(len(modules.slots)):
+        if 2 * votes + len(modules.slots) - module < voters:
+            return False  # The others cannot turn the vote.
         _gather_module(background, modules, module, offset, photons)
         count = _count_below(photons, np.inf)
         if count >= _LEAST_SAMPLES:
@@ -269,9 +282,12 @@ def _gather_module(
     background: Background, modules: ModuleSamples, module: int, offset: float, photons: Array
 ) -> None:
     """Fill `photons` with the module's first samples, less `offset`, and with NaN if it has too few."""
+    slots, samples = modules.slots[module], background.samples
     for i in range(len(photons)):
-        slot = modules.slots[module, i]
-        photons[i] = background.samples[slot] - offset if slot >= 0 else np.nan
+        photons[i] = samples[slots[i]]
+    for i in range(0, len(photons), WIDTH):
+        is_own = places() < modules.counts[module] - i
+        store(photons, i, where(is_own, load(photons, i) - np.float32(offset), np.nan))
 
 
 @step()

@@ -85,7 +85,7 @@ class _Workspace(NamedTuple):
 def _new_workspace(geometry: Geometry, plan: Plan, n_modules: int) -> _Workspace:
     scan, sieve = new_scan(plan)
     return _Workspace(
-        new_background(len(plan.bin_share)),
+        new_background(len(plan.bin_share), len(plan.lines)),
         scan,
         sieve,
         new_patch(),

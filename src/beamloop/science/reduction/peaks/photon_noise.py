@@ -11,12 +11,13 @@ import numpy as np
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import WIDTH, bits, filled, larger, magnitude, rounded, total, where
 from beamloop.science.reduction.peaks.plan import Plan
-from beamloop.science.reduction.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.reduction.photons import Array, Conversion, Raw, prefetch_pixel, raw_lanes, to_photons
 
 SURE_ERRORS = 5.0
 
 _ROWS = 4  # Light hardly changes down a column of a block.
 _LEAST_COLUMNS, _MOST_BLOCKS = 128, 1024
+_BLOCKS_AHEAD = 3
 # The mean distance of the values from whole photons. Shared charge and a wrong gain lower the variance, as a drift
 # seems to, but they also spread the values further than this.
 _SHARP = 0.15
@@ -46,7 +47,12 @@ def mean_less_variance(
 ) -> tuple[float, float]:
     """Of one module's counts once `drift` is off, with its standard error. Spots and uneven light can only lower it."""
     n_columns = excess = squared_error = blur = light = 0.0
-    for block in range(len(blocks)):
+    for block in range(-_BLOCKS_AHEAD, len(blocks)):
+        for pixel in blocks[min(block + _BLOCKS_AHEAD, len(blocks) - 1)]:
+            prefetch_pixel(frame, conversion, pixel + 0)
+            prefetch_pixel(frame, conversion, pixel + WIDTH - 1)
+        if block < 0:
+            continue
         if blocks[block, 0] < 0:
             break
         sums = squares = distances = highest = filled(0)

@@ -16,9 +16,9 @@ from beamloop.science.reduction.shared_tables import shared
 SAMPLES_PER_BIN = 48
 CELL_COLUMNS = 4  # A cell, which is one band high, has one limit in the scan.
 GAIN_ROWS = 32
+LINE = 32  # Pixels that share a cache line.
 
 _MAX_BINS = 8192
-_LINE = 32  # Pixels that share a cache line.
 _SAMPLES_PER_LINE_AND_BIN = 3
 _PROBES_PER_BLOCK = 5
 _BLOCK = 256
@@ -27,10 +27,10 @@ _BLOCK = 256
 class Plan(NamedTuple):
     bins: Array  # (rows, columns): each pixel's radial bin.
     bin_share: Array  # The share of usable pixels in each bin.
-    # The background's sample, in the order of memory, and each pixel's slot in a (SAMPLES_PER_BIN, bins) table.
-    sample_pixel: Array
-    sample_slot: Array
-    slot_pixel: Array
+    # The background's sample has slots in a (SAMPLES_PER_BIN, bins) table. Its pixels lie in few lines.
+    slot_pixel: Array  # -1 for an empty slot.
+    lines: Array  # Their first pixels, in the order of memory.
+    slot_place: Array  # Where each slot's pixel is, with those lines side by side.
     band_rows: int
     # (bands, cells), padded to whole vectors: 1 + k * bins + the first of 2**k bins that cover the cell's. 0: none.
     cell_run: Array
@@ -53,10 +53,10 @@ def make_plan(geometry: Geometry, converter: Converter, modules: Array) -> Plan:
     counts = np.bincount(bins[usable], minlength=n_bins)
 
     slot_pixel = np.full((SAMPLES_PER_BIN, n_bins), -1, np.int64)
-    lines = np.random.default_rng(0).permutation(-(-bins.size // _LINE))
+    lines = np.random.default_rng(0).permutation(-(-bins.size // LINE))
     _draw_sample(bins.ravel(), usable.ravel(), lines, np.zeros(n_bins, np.int64), slot_pixel)
-    slots = np.flatnonzero(slot_pixel >= 0)
-    slots = slots[np.argsort(slot_pixel.flat[slots])]
+    pixels = slot_pixel.ravel().clip(0)
+    lines, slot_line = np.unique(pixels // LINE, return_inverse=True)
 
     # The background changes over a share of the detector, so on a small one it changes faster from row to row.
     band_rows = 4 if n_bins < 400 else 8 if n_bins < 1000 else 16
@@ -65,9 +65,9 @@ def make_plan(geometry: Geometry, converter: Converter, modules: Array) -> Plan:
     return Plan(
         bins=bins,
         bin_share=(counts / max(counts.sum(), 1)).astype(np.float32),
-        sample_pixel=shared(slot_pixel.flat[slots].astype(np.uint32)),
-        sample_slot=shared(slots.astype(np.uint32)),
         slot_pixel=slot_pixel.ravel(),
+        lines=lines * LINE,
+        slot_place=shared((slot_line * LINE + pixels % LINE).astype(np.uint32)),
         band_rows=band_rows,
         cell_run=shared(cell_run),
         levels=levels,
@@ -118,7 +118,7 @@ def _draw_sample(bins: Array, usable: Array, lines: Array, filled: Array, slot_p
     """Take whole cache lines in random order, so that few are read, but little of one bin from any of them."""
     for line in lines:
         previous, taken = -1, 0
-        for pixel in range(line * _LINE, min((line + 1) * _LINE, len(bins))):
+        for pixel in range(line * LINE, min((line + 1) * LINE, len(bins))):
             radial = bins[pixel]
             if radial != previous:
                 previous, taken = radial, 0

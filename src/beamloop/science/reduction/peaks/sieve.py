@@ -2,6 +2,9 @@
 
 It reads the frame and one byte a pixel, and adds up 32 pixels at a time, in 16-bit units of a fraction of a photon.
 A sum that is too high for those saturates, and so is always marked.
+
+Two rows are read together, and one sum stands for the two that lie above each other: that of the higher pixels. It is
+seldom over the limit, and only there are the two sums worked out.
 """
 
 import math
@@ -14,10 +17,8 @@ from beamloop.science.compile.simd import (
     WIDTH,
     WORDS,
     Lanes,
-    above,
     aligned_zeros,
     bits,
-    fenced,
     filled,
     filled_words,
     larger,
@@ -26,7 +27,6 @@ from beamloop.science.compile.simd import (
     load_narrowed,
     load_words,
     multiply_add,
-    outside,
     prefetch,
     prefetch_once,
     rounded,
@@ -34,6 +34,15 @@ from beamloop.science.compile.simd import (
     shifted_twice,
     store,
     where,
+)
+from beamloop.science.compile.word_lanes import (
+    any_set,
+    excess,
+    greatest,
+    ones_where,
+    unsigned_greatest,
+    unsigned_least,
+    where_positive,
 )
 from beamloop.science.formats.planes import bring
 from beamloop.science.reduction.peaks.plan import CELL_COLUMNS, GAIN_ROWS, Plan
@@ -53,34 +62,35 @@ HIGHEST_LIMIT = 28000  # A saturated sum stays over this, though its other pixel
 _SATURATED = 2**15 - 1
 _LOWEST = (HIGHEST_LIMIT - _SATURATED) // 8 + 1
 _UNITS = 8  # For a photon, where the pixels are not words.
-_NO_COUNT = 0xFFFF
 _AHEAD = 4096  # Pixels.
 
 
 class Sieve(NamedTuple):
     marks: Array  # (n, 3): a row, a first column, and a bit for each sum that is over its limit.
     sums: Array  # 32 for each mark.
-    units: Array  # (3, columns): the last three rows.
+    units: Array  # (4, columns): the last four rows.
+    suspects: Array  # The first columns of the vectors that may have a mark, in the last two rows.
     limits: Array  # For each column of the band.
     cells: Array  # The same memory, two columns to an element.
     thresholds: Array  # For each cell of the band.
-    # Room for a copy of the last row, where whole vectors would reach past the frame.
+    # Room for a copy of the last rows, where whole vectors would reach past the frame.
     last_words: Array
     last_counts: Array
 
 
 def new_sieve(plan: Plan) -> Sieve:
     columns = plan.cell_run.shape[1] * CELL_COLUMNS
-    rows = aligned_zeros((4, columns), np.int16)
+    rows = aligned_zeros((5, columns), np.int16)
     return Sieve(
         marks=np.zeros((plan.band_rows * columns // WORDS, 3), np.int64),
         sums=np.zeros(plan.band_rows * columns, np.int16),
-        units=rows[:3],
-        limits=rows[3],
-        cells=rows[3].view(np.uint32),
+        units=rows[:4],
+        suspects=np.zeros(columns // WORDS, np.int64),
+        limits=rows[4],
+        cells=rows[4].view(np.uint32),
         thresholds=np.zeros(plan.cell_run.shape[1], np.float32),
-        last_words=np.zeros(columns, np.uint16),
-        last_counts=np.zeros(columns, np.int32),
+        last_words=np.zeros((2, columns), np.uint16),
+        last_counts=np.zeros((2, columns), np.int32),
     )
 
 
@@ -108,25 +118,32 @@ def sift_band(
     count, in_words = 0, _in_words(frame, conversion, rough)
     # Values over this have switched gain, or are too high for 15 bits.
     ceiling = min(float(conversion.highest), rough.pedestal_origin + HIGHEST_LIMIT if in_words else np.inf)
-    for row in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows)):
-        start = bring(frame.planes, row * columns, len(sieve.limits))
-        if in_words:
-            # Each kind of frame gets a loop of its own.
-            if len(frame.wide):
-                marked, top = _sift_words(frame, conversion, rough, plan, row, start, sieve, count, True)
-            else:
-                marked, top = _sift_words(frame, conversion, rough, plan, row, start, sieve, count, False)
-            beyond = bits(above(top, int(ceiling)))
+    for first in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows), 2):
+        pair, may_need_mending = (first, min(first + 1, rows - 1)), in_words
+        if not in_words:
+            for row in range(first, pair[1] + 1):
+                highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row & 3])
+                may_need_mending |= bits(highest > ceiling) != 0
+            n_suspects = _suspect_all(sieve)
+        elif len(frame.wide):  # Each kind of frame gets a loop of its own.
+            n_suspects = _sift_words(frame, conversion, rough, plan, pair, int(ceiling), sieve, True)
         else:
-            highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row % 3])
-            marked, beyond = count, bits(highest > ceiling)
-        if beyond:
-            factor = units * rough.photons_per_adu
-            _mend(frame, row * columns, columns, conversion, ceiling, factor, sieve.units[row % 3])
-        if beyond or not in_words:
-            marked = _mark_row(plan, row, sieve, count)
-        count = marked if row >= 2 else 0
+            n_suspects = _sift_words(frame, conversion, rough, plan, pair, int(ceiling), sieve, False)
+        suspects, mended = sieve.suspects[:n_suspects], False
+        for row in range(first, pair[1] + 1 if n_suspects else 0):
+            if may_need_mending:
+                factor, own = units * rough.photons_per_adu, sieve.units[row & 3]
+                mended |= _mend(frame, row * columns, columns, suspects, conversion, ceiling, factor, own)
+            if row >= 2:  # A mended pixel also changes the first sums of the next vector.
+                count = _mark(row, suspects, int(mended), sieve, count)
     return count
+
+
+@step(forceinline=True)
+def _suspect_all(sieve: Sieve) -> int:
+    for place in range(len(sieve.suspects)):
+        sieve.suspects[place] = place * WORDS
+    return len(sieve.suspects)
 
 
 @step(forceinline=True)
@@ -161,50 +178,85 @@ def _sift_words(
     conversion: Conversion,
     rough: Rough,
     plan: Plan,
-    row: int,
-    start: int,
+    pair: tuple[int, int],
+    ceiling: int,
     sieve: Sieve,
-    count: int,
     wide: bool,
-) -> tuple[int, Lanes]:
-    """Read and mark a row in one loop, with no rare path. Returns the new count of marks, and the highest words."""
-    lowest, codes = int(conversion.lowest), rough.pedestal[plan.code_start[row] :]
-    values, counts = frame.words[start:], frame.wide[start:]
-    span = int(_highest_count(conversion)) - lowest
-    least, most = math.ceil(conversion.lowest), math.floor(conversion.highest)
+) -> int:
+    """Fill in the `units` of these two rows. Returns how many `suspects` it has listed.
+
+    Those are the vectors with a sum that may be over its limit, or with a value that is over the `ceiling`.
+    """
+    (upper, lower), columns, units = pair, plan.bins.shape[1], sieve.units
+    start = bring(frame.planes, upper * columns, columns + len(sieve.limits))
+    starts = start, start + (lower - upper) * columns
+    values, counts = (frame.words, frame.words), (frame.wide, frame.wide)
     if wide:
-        counts = _padded(counts, sieve.last_counts)
+        counts = _padded(frame.wide, starts, sieve.last_counts)
     else:
-        values = _padded(values, sieve.last_words)
-    shift, step = rough.unit_shift, int(rough.pedestal_step)
-    origin = int(rough.pedestal_origin) - (1 << shift >> 1)  # So that the shift rounds.
-    before = top = filled_words(0)
-    for column in range(0, len(sieve.limits), WORDS):
-        if wide:
-            prefetch(counts, column + _AHEAD)
-            prefetch(counts, column + _AHEAD + WIDTH)
-            value = load_narrowed(counts, column, least, most)
-        else:
-            prefetch_once(values, column + _AHEAD)  # So that the codes can stay in the cache.
-            value = load_words(values, column)
-        prefetch(codes, column + _AHEAD)
-        code = load_words(codes, column)
-        unknown = (code == 0) | (value == _NO_COUNT if wide else outside(value, lowest, span))
-        value = fenced(where(unknown, 0, value))
-        units = value if wide else where(unknown, 0, (value - origin - code * step) >> shift)
-        store(sieve.units[row % 3], column, units)
-        top = where(above(value, top), value, top)
-        before, count = _mark(units, before, row, column, plan, sieve, count)
-    return count, top
+        values = _padded(frame.words, starts, sieve.last_words)
+    codes = rough.pedestal[plan.code_start[upper] :], rough.pedestal[plan.code_start[lower] :]
+    lowest, ahead = math.ceil(conversion.lowest), max(_AHEAD, 2 * columns)
+    highest = filled_words(ceiling if wide else max(ceiling + 1 - lowest, 0))
+    limits, before, n_suspects = sieve.limits, filled_words(0), 0
+    for column in range(0, len(limits), WORDS):
+        prefetch(codes[0], ahead + 2 * column)
+        third, one = _in_units(values[0], counts[0], codes[0], column, ahead, lowest, rough, wide)
+        store(units[upper & 3], column, third)
+        fourth, other = _in_units(values[1], counts[1], codes[1], column, ahead, lowest, rough, wide)
+        store(units[upper + 1 & 3], column, fourth)
+        first, second = load_words(units[upper - 2 & 3], column), load_words(units[upper - 1 & 3], column)
+        down = second + third + greatest(first, fourth)
+        over, before = ones_where(_across(before, down) > load_words(limits, column)), down
+        if any_set(over | excess(unsigned_greatest(one, other), highest)):
+            sieve.suspects[np.uint64(n_suspects)], n_suspects = column, n_suspects + 1
+    return n_suspects
 
 
 @step(forceinline=True)
-def _padded(pixels: Array, room: Array) -> Array:
-    if len(pixels) >= len(room):
-        return pixels
-    for column in range(len(pixels)):
-        room[column] = pixels[column]
-    return room
+def _in_units(
+    values: Array,
+    counts: Array,
+    codes: Array,
+    column: int,
+    ahead: int,
+    lowest: int,
+    rough: Rough,
+    wide: bool,
+) -> tuple[Lanes, Lanes]:
+    """The units of 32 pixels, and their values. Both are zero where a pixel is masked.
+
+    Words are given from 1 for the `lowest`. So the commonest flag becomes zero too, and the others need mending.
+    """
+    code = load_words(codes, column)
+    is_usable = code if np.iinfo(codes.dtype).max <= _SATURATED else unsigned_least(code, filled_words(1))
+    if wide:
+        prefetch_once(counts, ahead + column)
+        prefetch_once(counts, ahead + column + WIDTH)
+        value = load_narrowed(counts, column)
+        value = where_positive(where(value < min(max(lowest, -_SATURATED), _SATURATED), 0, value), is_usable)
+        return value, value
+    prefetch_once(values, ahead + column)  # So that the codes can stay in the cache.
+    value, shift = where_positive(load_words(values, column) - (lowest - 1), is_usable), rough.unit_shift
+    origin = int(rough.pedestal_origin) - (lowest - 1) - (1 << shift >> 1)  # So that the shift rounds.
+    return where(value == 0, 0, (value - origin - code * int(rough.pedestal_step)) >> shift), value
+
+
+@step(forceinline=True)
+def _across(before: Lanes, down: Lanes) -> Lanes:
+    """The sums of three columns that end in these."""
+    return down + (shifted(before, down) + shifted_twice(before, down))
+
+
+@step(forceinline=True)
+def _padded(pixels: Array, starts: tuple[int, int], room: Array) -> tuple[Array, Array]:
+    """The two rows that begin at `starts`."""
+    if len(pixels) - starts[1] >= room.shape[1]:
+        return pixels[starts[0] :], pixels[starts[1] :]
+    for row, start in enumerate(starts):
+        for column in range(min(len(pixels) - start, room.shape[1])):
+            room[row, column] = pixels[start + column]
+    return room[0], room[1]
 
 
 @step(forceinline=True)
@@ -226,51 +278,64 @@ def _read_any(frame: Raw, conversion: Conversion, rough: Rough, start: int, unit
 
 
 @step(forceinline=True)
-def _mark_row(plan: Plan, row: int, sieve: Sieve, count: int) -> int:
-    before = filled_words(0)
-    for column in range(0, len(sieve.limits), WORDS):
-        units = load_words(sieve.units[row % 3], column)
-        before, count = _mark(units, before, row, column, plan, sieve, count)
+def _mark(row: int, suspects: Array, n_after: int, sieve: Sieve, count: int) -> int:
+    """Note the sums that end in this row and are over their limits, in each suspect and `n_after` vectors beyond."""
+    column, before = 0, filled_words(0)
+    for suspect in suspects:
+        if suspect > column:
+            column, before = suspect, _down(row, suspect - WORDS, sieve.units)
+        while column <= suspect + n_after * WORDS and column < len(sieve.limits):
+            down = _down(row, column, sieve.units)
+            sums = _across(before, down)
+            over = bits(sums > load_words(sieve.limits, column))
+            if over:
+                mark = sieve.marks[np.uint64(count)]
+                mark[0], mark[1], mark[2] = row - 1, column - 1, over
+                store(sieve.sums, count * WORDS, sums)
+                count += 1
+            column, before = column + WORDS, down
     return count
 
 
 @step(forceinline=True)
-def _mark(
-    units: Lanes,
-    before: Lanes,
-    row: int,
-    column: int,
-    plan: Plan,
-    sieve: Sieve,
-    count: int,
-) -> tuple[Lanes, int]:
-    """Note the sums that end in these pixels and are over their limits. Also returns what the next pixels need."""
-    first, second = sieve.units[(row + 1) % 3], sieve.units[(row + 2) % 3]
-    down = load_words(first, column) + load_words(second, column) + units
-    sums = down + (shifted(before, down) + shifted_twice(before, down))
-    over = bits(sums > load_words(sieve.limits, column))
-    if over:
-        mark = sieve.marks[np.uint64(count)]
-        mark[0], mark[1], mark[2] = row - 1, column - 1, over
-        store(sieve.sums, count * WORDS, sums)
-        count += 1
-    return down, count
+def _down(row: int, column: int, units: Array) -> Lanes:
+    """The sums of three rows that end in this one. They saturate in the same order as in `_sift_words`."""
+    upper = row & -2
+    outer = upper - 2 if row == upper else row
+    middle = load_words(units[upper - 1 & 3], column) + load_words(units[upper & 3], column)
+    return middle + load_words(units[outer & 3], column)
 
 
-@step()
+@step(forceinline=True)
 def _mend(
-    frame: Raw, start: int, columns: int, conversion: Conversion, ceiling: float, factor: float, units: Array
-) -> None:
-    """Where the rough constants do not apply, put in what the first stage would have given."""
-    for column in range(0, columns, WIDTH):
-        pixel = start + column
-        value = raw_lanes(frame, pixel)
-        beyond = (value > ceiling) & (value <= _highest_count(conversion))
-        if bits(beyond):
-            prefetch_constants(conversion, pixel + columns)  # Such pixels come in patches.
-            adu = to_photons(value, conversion, pixel) / load_clipped(conversion.scale, pixel)
-            exact = where(adu == adu, _clamped(adu * factor), 0)
-            store(units, column, where(beyond, exact, load(units, column)))
+    frame: Raw,
+    start: int,
+    columns: int,
+    suspects: Array,
+    conversion: Conversion,
+    ceiling: float,
+    factor: float,
+    units: Array,
+) -> bool:
+    """Where the rough constants do not apply, put in what the first stage would have given. Says if it had to."""
+    mended = False
+    for suspect in suspects:
+        for column in range(suspect, min(suspect + WORDS, columns), WIDTH):
+            pixel = start + column
+            value = raw_lanes(frame, pixel)
+            flagged = (value < conversion.lowest) | (value > _highest_count(conversion))
+            if bits(flagged):
+                store(units, column, where(flagged, 0, load(units, column)))
+                mended = True
+            beyond = (value > ceiling) & (value <= _highest_count(conversion))
+            if bits(beyond):
+                prefetch_constants(conversion, pixel + columns)  # Such pixels come in patches.
+                prefetch_constants(conversion, pixel + 2 * columns)
+                adu = to_photons(value, conversion, pixel) / load_clipped(conversion.scale, pixel)
+                exact = where(adu == adu, _clamped(adu * factor), 0)
+                store(units, column, where(beyond, exact, load(units, column)))
+                mended = True
+    return mended
 
 
 @step(forceinline=True)
