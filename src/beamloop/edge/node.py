@@ -135,7 +135,8 @@ class Edge:
         self._credits, self._disks_short_until = Credits(), 0.0
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
-        self._arrived = asyncio.Event()
+        self._waiting_bytes = 0  # As they were sent.
+        self._arrived, self._worth_a_save = asyncio.Event(), asyncio.Event()
         self._unsaved_bytes = 0
         self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
         self._rejection = ("", -ALARM_S)
@@ -210,7 +211,10 @@ class Edge:
                         self._host.membership.members.raise_format(VALUES_FORMAT)
                     self._waiting.append((sender, block))
                     self._unsaved_bytes += len(block.records.bulk)
+                    self._waiting_bytes += block.raw_bytes
                     self._arrived.set()
+                    if self._waiting_bytes >= WORTH_A_SAVE_BYTES:
+                        self._worth_a_save.set()
         finally:
             self._senders.remove(sender)
             self._credits.accounts.remove(sender.account)
@@ -238,40 +242,42 @@ class Edge:
                 await self._until_worth_a_save()
 
     async def _until_worth_a_save(self) -> None:
-        periods = min(1 + int(self._credits.busy_share / BUSY_SHARE_A_PERIOD), MOST_PERIODS)
-        for _ in range(MOST_PERIODS if self._credits.terms.crowded else periods):
-            await asyncio.sleep(BATCH_PERIOD_S)
-            if sum(block.raw_bytes for _, block in self._waiting) >= WORTH_A_SAVE_BYTES:
-                return
+        loop, periods = asyncio.get_running_loop(), 1 + int(self._credits.busy_share / BUSY_SHARE_A_PERIOD)
+        periods = MOST_PERIODS if self._credits.terms.crowded else min(periods, MOST_PERIODS)
+        self._waiting_bytes, earliest = 0, loop.time() + BATCH_PERIOD_S
+        self._worth_a_save.clear()
+        latest = loop.call_later(periods * BATCH_PERIOD_S, self._worth_a_save.set)
+        await self._worth_a_save.wait()
+        latest.cancel()
+        await asyncio.sleep(max(earliest - loop.time(), 0))
 
-    async def return_late_forever(self) -> NoReturn:
+    def _return_late(self, saves: asyncio.TaskGroup) -> None:
         """Only this node has the rows of a raw block, so no lane could send them ahead."""
-        async with asyncio.TaskGroup() as saves:
-            while True:
-                await asyncio.sleep(BEAT_S)
-                if any(self._late_saves()) and self._pixels_wait():
-                    for save in self._late_saves():
-                        if save.returnable:
-                            saves.create_task(self._return_under_way(save.returnable))
-                            save.returnable = []
+        for save in self._late_saves():
+            if save.returnable:
+                saves.create_task(self._return_under_way(save.returnable))
+                save.returnable = []
 
     async def beat_forever(self) -> NoReturn:
         told, told_at = None, 0.0
-        while True:
-            await asyncio.sleep(BEAT_S)
-            now, before_s = self._host.now(), self._credits.terms.sync_s
-            self._credits.note_processor_times(*self._host.processor_times_s(), now)
-            self._credits.review(self.copies.capacity, now, late=any(self._late_saves()))
-            terms = self._credits.terms
-            if terms.shortage != Shortage.NETWORK:
-                self._wide_at = now
-            elif now > self._wide_at + HEARTBEAT_S:  # The archive's fetches share that network.
-                self._storage.log.precedence.note_shortage()
-            self._live.room_for_near_misses = self.copies.room_for_near_misses
-            state = self.trouble, terms.shortage, terms.late, terms.crowded
-            if terms.sync_s > before_s + QUICK_S or state != told or now >= told_at + HEARTBEAT_S:
-                told, told_at = state, now
-                self._answer_all()
+        async with asyncio.TaskGroup() as saves:
+            while True:
+                await asyncio.sleep(BEAT_S)
+                now, before_s, late = self._host.now(), self._credits.terms.sync_s, any(self._late_saves())
+                self._credits.note_processor_times(*self._host.processor_times_s(), now)
+                self._credits.review(self.copies.capacity, now, late=late)
+                terms = self._credits.terms
+                if terms.shortage != Shortage.NETWORK:
+                    self._wide_at = now
+                elif now > self._wide_at + HEARTBEAT_S:  # The archive's fetches share that network.
+                    self._storage.log.precedence.note_shortage()
+                self._live.room_for_near_misses = self.copies.room_for_near_misses
+                state = self.trouble, terms.shortage, terms.late, terms.crowded
+                if terms.sync_s > before_s + QUICK_S or state != told or now >= told_at + HEARTBEAT_S:
+                    told, told_at = state, now
+                    self._answer_all()
+                if late and self._pixels_wait():
+                    self._return_late(saves)
 
     def health(self, reducer_alarms: list[str]) -> Health:
         (reason, rejected_at), deferred = self._rejection, len(self._storage.writer.deferred)
@@ -483,7 +489,6 @@ async def run(
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())
-            tasks.create_task(edge.return_late_forever())
             tasks.create_task(edge.copies.run())
             tasks.create_task(edge.save_forever())
             await edge.closing.wait()

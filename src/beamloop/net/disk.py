@@ -15,6 +15,7 @@ from beamloop.net import birth, compiled
 from beamloop.net.devices import device_of, file_system_of
 from beamloop.net.host import Disk
 from beamloop.net.scheduling import waiting_for_device
+from beamloop.net.spare_files import END_MARK, SpareFiles
 from beamloop.net.steps import Steps
 from beamloop.net.wire import Buffer, as_bytes
 
@@ -22,6 +23,7 @@ PAGE_BYTES = 4096
 # Larger commits bypass the page cache, on file systems where mixing the two ways of writing has been tested.
 DIRECT_FROM_BYTES = 512 << 10
 DIRECT_FILE_SYSTEMS = ("ext4",)
+REUSE_FROM_BYTES = 512 << 10  # A file that begins with a smaller commit may never fill a spare.
 _DIRECT_STEP_BYTES = 8 << 20
 _LARGEST_PAGE_BYTES = 2 << 20
 _READ_TOGETHER_BYTES = 2 << 20  # They are copied once more, with the GIL held.
@@ -37,6 +39,10 @@ class FolderDisk:
         self._named: set[str] = set()  # Files whose directory entry is known to be durable.
         # Open from an append until its sync. A descriptor that is opened later can miss a write-back error.
         self._unsynced: dict[str, int] = {}
+        self._spares = SpareFiles()
+        self._ends: dict[
+            str, int
+        ] = {}  # Of files that are being written over a spare: where the new bytes end.
         self._aligned: list[mmap.mmap] = []  # Buffers for direct writes that are not in use.
         self._direct = False  # Whether large commits bypass the page cache.
         self._devices: dict[int, str] = {}
@@ -94,6 +100,7 @@ class FolderDisk:
 
     def append(self, name: str, *parts: Buffer) -> None:
         self._prepare()
+        self.finish(name)
         if name not in self._unsynced:
             if name not in self._named:
                 self._make_folder_of(name)
@@ -129,19 +136,31 @@ class FolderDisk:
             yield self._prepare
         if (new := name not in self._named) and "/" in name:
             yield partial(self._make_folder_of, name)
-        aligned = (
-            self._aligned_buffer() if self._direct and sum(map(len, parts)) >= DIRECT_FROM_BYTES else None
-        )
+        size_bytes = sum(map(len, parts))
+        if new and size_bytes >= REUSE_FROM_BYTES and self._spares:
+            yield partial(self._begin_on_a_spare, name)
+        aligned = self._aligned_buffer() if self._direct and size_bytes >= DIRECT_FROM_BYTES else None
+        if (at := self._ends.get(name)) is not None:
+            # A write that ends within a page would first read that page from the disk.
+            parts = [*parts, memoryview(END_MARK + bytes(-(at + size_bytes + len(END_MARK)) % PAGE_BYTES))]
         # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
-        if not (yield from compiled.loops.commit(self._path(name), parts, new=new, aligned=aligned)):
+        if not (yield from compiled.loops.commit(self._path(name), parts, new=new, aligned=aligned, at=at)):
             self._direct = False
+        if at is not None and name in self._ends:
+            self._ends[name] = at + size_bytes
         self._aligned += [aligned] if aligned else []
         self._named.add(name)
+
+    def finish(self, name: str) -> None:
+        if (end := self._ends.get(name)) is not None:
+            with suppress(FileNotFoundError):
+                os.truncate(self._path(name), end)
+            self._ends.pop(name, None)
 
     def replace(self, name: str, *parts: Buffer) -> None:
         self._prepare()
         self._make_folder_of(name)
-        draft = self.folder / (name.replace("/", "-") + _PARTIAL)  # Where the next start looks for it.
+        draft = self._partial_path(name)
         try:
             with draft.open("wb", buffering=0) as file:
                 _write(file.fileno(), parts)
@@ -157,6 +176,16 @@ class FolderDisk:
         self._close(name)
         (self.folder / name).unlink(missing_ok=True)
         self._named.discard(name)
+        self._ends.pop(name, None)
+
+    def recycle(self, name: str, erased: Sequence[tuple[int, int]]) -> None:
+        self._prepare()
+        with suppress(OSError):
+            self._spares.keep(self.folder / name, self._partial_path(name), erased)
+        self.remove(name)
+
+    def limit_spares(self, most_bytes: int) -> None:
+        self._spares.limit(most_bytes)
 
     def database(self, name: str, kind: type[sqlite3.Connection] = sqlite3.Connection) -> sqlite3.Connection:
         connection = sqlite3.connect(self._path(name), check_same_thread=False, factory=kind)
@@ -184,6 +213,14 @@ class FolderDisk:
 
     def _path(self, name: str) -> str:
         return f"{self.folder}/{name}"
+
+    def _partial_path(self, name: str) -> Path:
+        """The next start removes what it finds there."""
+        return self.folder / (name.replace("/", "-") + _PARTIAL)
+
+    def _begin_on_a_spare(self, name: str) -> None:
+        if not (path := self.folder / name).exists() and self._spares.take(path):
+            self._ends[name] = 0
 
     def _make_folder_of(self, name: str) -> None:
         if "/" in name:

@@ -91,6 +91,18 @@ class Disk(Protocol):
 
     def remove(self, name: str) -> None: ...
 
+    def recycle(self, name: str, erased: Sequence[tuple[int, int]]) -> None:
+        """As `remove`, but a later file may be written over this one, with zeros at each offset and size of `erased`.
+
+        Until `finish`, that file goes on beyond what it was given: with `spare_files.END_MARK`, and then old bytes.
+        """
+
+    def finish(self, name: str) -> None:
+        """Nothing more is appended to the file, and no append that is under way will count."""
+
+    def limit_spares(self, most_bytes: int) -> None:
+        """The room that recycled files may take while they wait. It is 0 at first."""
+
     def database(self, name: str) -> sqlite3.Connection:
         """A new connection to an SQLite file, which is made if need be. Any thread may use it.
 

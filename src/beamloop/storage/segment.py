@@ -1,9 +1,9 @@
 """The files of a log. Every function that takes a disk blocks.
 
-A segment is batches back to back. Only the process that made it appends to it, and it is never cut or
-changed. Its index is written once no more will be added, and lists only batches whose sync succeeded. A
-segment without a good index is scanned. Its parity is worked out from memory as it is written, so damage to the
-file is never taken into it.
+A segment is batches back to back. Only the process that made it appends to it, and what it holds is never
+changed. If it is written over a recycled one, old bytes without any batch follow until it is closed. Its index is
+written once no more will be added, and lists only batches whose sync succeeded. A segment without a good index is
+scanned. Its parity is worked out from memory as it is written, so damage to the file is never taken into it.
 """
 
 import errno
@@ -20,7 +20,8 @@ import xxhash
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.net.host import Disk
-from beamloop.storage.batch import MAGIC, VERSION, Batch, Header, OtherVersion
+from beamloop.net.spare_files import END_MARK
+from beamloop.storage.batch import HEADER_BYTES, MAGIC, VERSION, Batch, Header, OtherVersion
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.segments.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes, sound_pages
 
@@ -41,6 +42,7 @@ ENTRY = np.dtype(
     ]
 )
 _ENTRY = struct.Struct("<qqqIIB?")
+_MOST_ERASED = 1024  # Headers. A segment with more is cheaper to remove than to recycle.
 _SALVAGED_BYTES = 1 << 20
 _SKIPPED_BYTES = 32 << 10  # Reading across a gap up to this size is quicker than starting another read.
 _INDEX_START = struct.pack("<4sH2x", b"BIDX", VERSION)
@@ -183,6 +185,12 @@ def write_parity(disk: Disk, name: str, parity: Parity) -> None:
     disk.replace(parity_name(name), parity.pack())
 
 
+def finish(disk: Disk, name: str, parity: Parity) -> None:
+    """For a segment that has been closed."""
+    disk.finish(name)
+    write_parity(disk, name, parity)
+
+
 def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
     """New parity, if the file of a closed segment's is damaged or missing, and every batch is intact."""
     if covers(_stored_parity(disk, segment.name) or b"", segment.size_bytes):
@@ -191,15 +199,19 @@ def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
     return None if None in _batches_in(data, _places(entries, pixels=True), pixels=True) else Parity([data])
 
 
-def is_filled(segment: Segment) -> bool:
-    """Whether the batches that a scan has found leave no byte of it over."""
+def is_filled(disk: Disk, segment: Segment) -> bool:
+    """Whether the batches that a scan has found are all that has been written to it, also since that scan."""
     entries = np.frombuffer(bytes(segment.unindexed or b""), ENTRY)
-    return int(entries["table_end"].sum()) + int(entries["pixel_bytes"].sum()) == segment.size_bytes
+    end = _bytes_of(entries)
+    following = disk.read(segment.name, end, len(END_MARK))
+    if following == END_MARK:
+        return bool((entries["offset"] < end).all())
+    return not following and end == segment.size_bytes
 
 
 def seal_recovered(disk: Disk, segment: Segment) -> None:
     """Writes the parity and index of a segment that was left open, unless it has grown. Later damage then shows."""
-    if segment.unindexed and not disk.read(segment.name, segment.size_bytes, 1):
+    if segment.unindexed and is_filled(disk, segment):
         if parity := renew_parity(disk, segment, np.frombuffer(bytes(segment.unindexed), ENTRY)):
             write_parity(disk, segment.name, parity)
         write_index(disk, segment.name, bytes(segment.unindexed))
@@ -340,6 +352,20 @@ def write(disk: Disk, name: str, batches: Iterable[Batch]) -> Segment:
 def remove(disk: Disk, name: str) -> None:
     for file in (name, index_name(name), parity_name(name)):
         disk.remove(file)
+
+
+def recycle(disk: Disk, segment: Segment, entries: Table) -> None:
+    """As `remove`. Its file may be written over if `entries` fill it, since then no header escapes being erased."""
+    is_plain = segment.settled and segment.pixel_bytes and len(entries) <= _MOST_ERASED
+    if is_plain and _bytes_of(entries) == segment.size_bytes:
+        with suppress(OSError):
+            if not disk.read(segment.name, segment.size_bytes, 1):  # A failed write may have left more.
+                disk.recycle(segment.name, [(offset, HEADER_BYTES) for offset in entries["offset"].tolist()])
+    remove(disk, segment.name)
+
+
+def _bytes_of(entries: Table) -> int:
+    return int(entries["table_end"].sum()) + int(entries["pixel_bytes"].sum())
 
 
 def _parity_of(disk: Disk, segment: Segment) -> bytes | None:

@@ -13,6 +13,7 @@ from beamloop.storage.segments.catalog import Catalog
 
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
+MAX_SPARES_BYTES = 2 << 30
 # The room that new pixels leave for rows. It is this share of the disk, but at least those bytes or a quarter.
 ROWS_SHARE, LEAST_ROWS_BYTES = 1 / 32, 64 << 20
 NEAR_MISSES_UP_TO = 0.5  # Of the room for pixels. Beyond it, what is not yet archived may grow only by hits.
@@ -76,6 +77,13 @@ class Space:
         """What should be trimmed, if it can be. Up to half of the space, archived pixels stay as spare copies."""
         all_bytes = self.used_bytes + self.room_bytes
         return self.used_bytes - min(all_bytes, self._refused_at_bytes or all_bytes) // 2
+
+    @property
+    def room_for_spares_bytes(self) -> int:
+        """What trimmed files may take while they wait to be written over. Nothing, once room is getting short."""
+        if self._was_refused or self._refused_at_bytes:
+            return 0
+        return min(max(self.room_bytes - 2 * self.reserve_bytes, 0) // 2, MAX_SPARES_BYTES)
 
     @property
     def writable_bytes(self) -> int:

@@ -96,7 +96,7 @@ class EarlierScrub:
     def _seal(self, name: str, disk: Disk, segment: Segment) -> None:
         if segment.parity:
             files.write_parity(disk, segment.name, segment.parity)
-        elif files.is_filled(segment):
+        elif files.is_filled(disk, segment):
             with self._folders.claim(name):
                 pass  # Its writer has ended, and no later one appends to it. So readers need not be kept out.
             files.seal_recovered(disk, segment)

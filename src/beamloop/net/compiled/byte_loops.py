@@ -1,4 +1,4 @@
-"""Checksums, parity and reads of many pieces, each in one compiled call."""
+"""Checksums, parity, and reads and writes of many pieces, each in one compiled call."""
 
 from collections.abc import Generator, Sequence
 from typing import Any
@@ -13,6 +13,7 @@ from beamloop.net.compiled.native import (
     loop,
     new_hash,
     pread,
+    pwrite,
     reset_hash,
     update_hash,
     words_at,
@@ -53,6 +54,13 @@ def read_spans(descriptor: int, spans: Sequence[tuple[int, int]]) -> list[bytes 
     ]
 
 
+def zero_spans(descriptor: int, spans: Sequence[tuple[int, int]]) -> bool:
+    """Write zeros over each offset and size of a file. False if a write failed or was short."""
+    table = np.array(spans, np.intp)
+    zeros = bytes(max((size for _, size in spans), default=1))
+    return bool(Call(_write_at, [descriptor, table.ctypes.data, len(table)], [zeros])())
+
+
 @loop  # type: ignore[untyped-decorator]
 def _checksums(call: int, _: int, __: int, ___: int) -> int:
     own, state, span = words_at(call + 8 * OWN), new_hash(), 3
@@ -89,4 +97,14 @@ def _read(call: int, _: int, __: int, ___: int) -> int:
     table = words_at(own[1])
     for span in range(own[2]):
         table[span] = pread(np.intc(own[0]), own[3 + 2 * span], own[4 + 2 * span], table[span])
+    return 1
+
+
+@loop  # type: ignore[untyped-decorator]
+def _write_at(call: int, _: int, __: int, ___: int) -> int:
+    own = words_at(call + 8 * OWN)
+    table = words_at(own[1])
+    for span in range(0, 2 * own[2], 2):
+        if pwrite(np.intc(own[0]), own[4], table[span + 1], table[span]) != table[span + 1]:
+            return 0
     return 1

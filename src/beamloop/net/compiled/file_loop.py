@@ -16,11 +16,11 @@ from beamloop.net.scheduling import STATISTICS_FILE
 
 PAGE_BYTES = 4096
 _MAX_SPANS = 1024  # Linux's IOV_MAX.
-_PATH, _FOLDER, _STATISTICS, _BUFFER, _BUFFER_BYTES, _FIRST, _COUNT, _SPANS = range(OWN, OWN + 8)
+_PATH, _FOLDER, _STATISTICS, _BUFFER, _BUFFER_BYTES, _AT, _FIRST, _COUNT, _SPANS = range(OWN, OWN + 9)
 _SYNCED = 1
-_EINTR, _EINVAL, _SET_FLAGS, _END = errno.EINTR, errno.EINVAL, fcntl.F_SETFL, os.SEEK_END
-_APPEND, _CREATE, _DIRECT, _READ = (
-    os.O_WRONLY | os.O_APPEND | os.O_CLOEXEC,
+_EINTR, _EINVAL, _SET_FLAGS, _START, _END = errno.EINTR, errno.EINVAL, fcntl.F_SETFL, os.SEEK_SET, os.SEEK_END
+_WRITE, _CREATE, _DIRECT, _READ = (
+    os.O_WRONLY | os.O_CLOEXEC,
     os.O_CREAT,
     os.O_DIRECT,
     os.O_CLOEXEC,
@@ -39,16 +39,18 @@ _part: Any = numba.njit(error_model="numpy")
 
 
 def commit(
-    path: str, parts: Sequence[memoryview], *, new: bool, aligned: Any = None
+    path: str, parts: Sequence[memoryview], *, new: bool, aligned: Any = None, at: int | None = None
 ) -> Generator[Call, int, bool]:
     """Append the parts and sync the file, or raise `OSError`. A `new` one may be made, and its name is synced too.
 
     With an `aligned` buffer, whole pages bypass the page cache. Returns False if the file system has refused that.
+    With `at`, the parts are written from there over what the file has. The last is then a mark that the next commit
+    will write over, so it always goes through the page cache.
     """
     names = [os.fsencode(it) + b"\0" for it in (path, path.rpartition("/")[0], STATISTICS_FILE)]
     numbers = [address_of(names[0]), address_of(names[1]) * new, address_of(names[2])]
     numbers += [address_of(aligned), len(aligned)] if aligned else [0, 0]
-    call = Call(_commit, [*numbers, 0], filter(len, parts), (names, aligned))
+    call = Call(_commit, [*numbers, -1 if at is None else at, 0], filter(len, parts), (names, aligned))
     if (result := (yield call)) != _SYNCED:
         raise OSError(-result, os.strerror(-result), path)
     return bool(call.words[_BUFFER] or not aligned)
@@ -88,9 +90,9 @@ def _pass_over(call: int, size_bytes: int) -> None:
 
 @_part  # type: ignore[untyped-decorator]
 def _gather(call: int, most_bytes: int) -> int:
-    """Copy the next bytes into the aligned buffer, and return how many there were."""
+    """Copy the next bytes into the aligned buffer, and return how many there were. A mark is left out."""
     words, size_bytes = words_at(call), 0
-    for span in range(_SPANS + 2 * words[_FIRST], _SPANS + 2 * words[_COUNT], 2):
+    for span in range(_SPANS + 2 * words[_FIRST], _SPANS + 2 * (words[_COUNT] - (words[_AT] >= 0)), 2):
         step = min(words[span + 1], most_bytes - size_bytes)
         _copy(words[_BUFFER] + size_bytes, words[span], step)
         size_bytes += step
@@ -98,14 +100,14 @@ def _gather(call: int, most_bytes: int) -> int:
 
 
 @_part  # type: ignore[untyped-decorator]
-def _write_direct(call: int, file: int, statistics: int) -> bool:
+def _write_direct(call: int, file: int, offset: int, statistics: int) -> bool:
     """Write up to the end of the last whole page. The rest of the file's last page goes through the page cache."""
     words = words_at(call)
-    written = write(file, words[_BUFFER], _gather(call, -_lseek(file, 0, intc(_END)) % PAGE_BYTES))
+    written = write(file, words[_BUFFER], _gather(call, -offset % PAGE_BYTES))
     if written < 0:
         return False
     _pass_over(call, written)
-    written = _fcntl(file, _SET_FLAGS, _APPEND | _DIRECT)
+    written = _fcntl(file, _SET_FLAGS, _DIRECT)
     while written >= 0:
         size_bytes = _gather(call, words[_BUFFER_BYTES]) // PAGE_BYTES * PAGE_BYTES
         if not size_bytes:
@@ -119,13 +121,14 @@ def _write_direct(call: int, file: int, statistics: int) -> bool:
         if errno_at()[0] != _EINVAL:  # That says that it is not offered here, or needs a larger alignment.
             return False
         words[_BUFFER] = 0
-    return bool(_fcntl(file, _SET_FLAGS, _APPEND) == 0)
+    return bool(_fcntl(file, _SET_FLAGS, 0) == 0)
 
 
 @_part  # type: ignore[untyped-decorator]
 def _write_and_sync(call: int, file: int, statistics: int) -> bool:
     words = words_at(call)
-    if words[_BUFFER] and not _write_direct(call, file, statistics):
+    offset = _lseek(file, max(words[_AT], 0), intc(_END if words[_AT] < 0 else _START))
+    if offset < 0 or (words[_BUFFER] and not _write_direct(call, file, offset, statistics)):
         return False
     while words[_FIRST] < words[_COUNT]:
         count = min(words[_COUNT] - words[_FIRST], _MAX_SPANS)
@@ -146,7 +149,7 @@ def _commit(call: int, _: int, __: int, ___: int) -> int:
     """Returns `_SYNCED`, or the error's number with a minus sign."""
     words = words_at(call)
     statistics = _open(words[_STATISTICS], _READ, 0)  # Some sandboxes lack it.
-    file, folder = _open(words[_PATH], _APPEND | (_CREATE if words[_FOLDER] else 0), 0o666), intc(-1)
+    file, folder = _open(words[_PATH], _WRITE | (_CREATE if words[_FOLDER] else 0), 0o666), intc(-1)
     synced = file >= 0 and _write_and_sync(call, file, statistics)
     if synced and words[_FOLDER]:
         folder = _open(words[_FOLDER], _READ, 0)

@@ -46,6 +46,7 @@ errno_at = ExternalFunction("__errno_location", CPointer(intc)())
 read = ExternalFunction("read", intp(intc, intp, intp))
 write = ExternalFunction("write", intp(intc, intp, intp))
 pread = ExternalFunction("pread", intp(intc, intp, intp, intp))
+pwrite = ExternalFunction("pwrite", intp(intc, intp, intp, intp))
 
 
 def _pointer_to(kind: Any) -> Any:

@@ -97,7 +97,7 @@ class FaultyDisk(FolderDisk):
             raise OSError(errno.EIO, os.strerror(errno.EIO))
 
     def _size_of(self, name: str) -> int:
-        return os.stat(self._path(name)).st_size  # noqa: PTH116
+        return self._ends.get(name) or os.stat(self._path(name)).st_size  # noqa: PTH116
 
     def _note_new(self, name: str) -> None:
         self._known.add(name)

@@ -20,7 +20,7 @@ from beamloop.net.access import folder_of
 from beamloop.sim.launch.conditions import Conditions
 from beamloop.sim.launch.rig import Rig
 from beamloop.sim.scenario import Fault
-from beamloop.storage.segment import SEGMENT_SUFFIX
+from beamloop.storage.segment import SEGMENT_SUFFIX, index_name
 
 THROTTLE_PERIOD_S = 0.02
 _BETWEEN_SYNCS_S = 0.005
@@ -34,7 +34,6 @@ class Harm:
         self._link_changes: list[dict[str, Any]] = []
         self._keeping_down: Counter[str] = Counter()
         self._keeping_paused: Counter[str] = Counter()
-        self._segment_sizes: dict[Path, int] = {}
 
     async def inflict(self, fault: Fault, name: str, old_disk: Path | None = None) -> None:
         """Returns once the fault is undone. Faults may overlap, also on one node."""
@@ -55,13 +54,12 @@ class Harm:
             await self._impose(fault, name)
 
     async def copy_disk(self, name: str, label: str) -> Path:
-        """The node's folder at this instant. Segments only grow, so each is linked now and cut back when restored."""
+        """The node's folder at this instant. A segment with an index is never changed, so it is only linked."""
         copy = self._rig.folder / label
 
         def keep(source: str, target: str) -> None:
-            if source.endswith(SEGMENT_SUFFIX):
+            if source.endswith(SEGMENT_SUFFIX) and Path(index_name(source)).exists():
                 os.link(source, target)
-                self._segment_sizes[Path(target)] = Path(target).stat().st_size
             elif Path(source).is_file():
                 shutil.copy2(source, target)
 
@@ -79,9 +77,6 @@ class Harm:
             return
         back_at = asyncio.get_running_loop().time() + fault.for_s
         await self._rig.stop(name, kill=fault.kind != "restart")
-        for segment, size in self._segment_sizes.items():
-            if old_disk in segment.parents:
-                os.truncate(segment, size)
         if fault.kind in ("wipe", "rollback"):
             await self._rig.replace_disk(name, old_disk)
         await asyncio.sleep(max(back_at - asyncio.get_running_loop().time(), 0))

@@ -87,6 +87,15 @@ class VirtualDisk:
         self.files.pop(name, None)
         self._synced.pop(name, None)
 
+    def recycle(self, name: str, erased: Sequence[tuple[int, int]]) -> None:
+        self.remove(name)
+
+    def finish(self, name: str) -> None:
+        """Do nothing, since a virtual disk keeps no spares."""
+
+    def limit_spares(self, most_bytes: int) -> None:
+        """Do nothing, since a virtual disk keeps no spares."""
+
     def database(self, name: str) -> sqlite3.Connection:
         return _Database(self, name)
 

@@ -16,7 +16,8 @@ from typing import NoReturn, TypeVar
 import numpy as np
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import Kind
+from beamloop.model.records import Kind, Table
+from beamloop.net.host import Disk
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
@@ -95,17 +96,20 @@ class Upkeep:
             await asyncio.sleep(PERIOD_S)
 
     async def close(self) -> None:
-        """At an orderly stop, write down the parity that is still in memory."""
+        """At an orderly stop, write down the parity that is still in memory, and remove the spare files."""
         for segment in list(self._volumes.unsettled):
             if segment.parity and segment.size_bytes and not self._log.hung:
                 with suppress(OSError):
                     await self._host.offload(
                         files.write_parity, self._host.disk, segment.name, segment.parity
                     )
+        if self.trimmed_bytes and not self._log.hung:
+            with suppress(OSError):
+                await self._host.offload(self._host.disk.limit_spares, 0)
 
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
-        log.space.measure(await self._host.offload(disk.free_bytes))
+        log.space.measure(await self._host.offload(_free_bytes, disk, log.space.room_for_spares_bytes))
         log.recent.expire(self._host.now())
         archived = self.archived
         if self._had_word != bool(archived):
@@ -124,7 +128,7 @@ class Upkeep:
 
     async def _seal(self, segment: Segment) -> None:
         if segment.parity:
-            await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
+            await self._host.offload(files.finish, self._host.disk, segment.name, segment.parity)
             segment.parity = None
         if (entries := segment.unindexed) is not None and not segment.recovered:
             await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
@@ -207,8 +211,10 @@ class Upkeep:
         """False if a batch could not be read, and this node has no other copy. Nothing is removed then."""
         log, disk, read = self._log, self._host.disk, BatchSet()
 
+        listed: dict[Segment, Table] = {}
+
         async def pack(segment: Segment) -> list[bytes]:
-            packed, entries = [], await log.entries(segment)
+            packed, entries = [], listed.setdefault(segment, await log.entries(segment))
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
             for first in range(0, len(entries), BATCHES_A_STEP):
                 step = entries[first : first + BATCHES_A_STEP]
@@ -233,12 +239,9 @@ class Upkeep:
             if read
             else []
         )
-        await self._replace(old, new)
+        self._volumes.exchange([segment for segment in old if segment in log.segments], new)
+        await _each(lambda segment: self._host.offload(files.recycle, disk, segment, listed[segment]), old)
         return True
-
-    async def _replace(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
-        self._volumes.exchange([segment for segment in old if segment in self._log.segments], new)
-        await _each(lambda segment: self._host.offload(files.remove, self._host.disk, segment.name), old)
 
     def _readable(self) -> list[Segment]:
         return [segment for segment in self._closed() if not segment.withheld]
@@ -258,6 +261,13 @@ async def _each(work: Callable[[Segment], Awaitable[T]], segments: Sequence[Segm
                 raise result
             results.append(result)
     return results
+
+
+def _free_bytes(disk: Disk, spares_bytes: int) -> int:
+    """Once the spare files take no more than this."""
+    with suppress(OSError):
+        disk.limit_spares(spares_bytes)
+    return disk.free_bytes()
 
 
 def _room_to_trim(segments: Sequence[Segment]) -> int:
