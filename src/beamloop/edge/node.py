@@ -374,8 +374,7 @@ class Edge:
         tickets = defaultdict[_Sender, list[int]](list)
         for receipt in receipts:
             tickets[receipt.sender].append(receipt.ticket)
-        for sender, its in tickets.items():
-            self._answer(sender, **{answer: tuple(its)})
+        self._send_answers({sender: {answer: tuple(its)} for sender, its in tickets.items()})
 
     def _reject(self, sender: _Sender, block: ReducedBlock) -> None:
         if self._host.now() >= self._rejection[1] + ALARM_S:
@@ -386,32 +385,38 @@ class Edge:
         self._answer(sender, rejected=((block.ticket, block.reason),))
 
     def _answer_all(self) -> None:
-        for sender in self._senders:
-            self._answer(sender)
+        self._send_answers({sender: {} for sender in self._senders})
 
-    def _answer(self, sender: _Sender, **tickets: Any) -> None:
-        credit_bytes = sender.answered_bytes + MOST_BYTES
-        known = self._host.membership.members.known
-        members, sender.members = (None if known == sender.members else known), known
-        now = self._host.now()
-        sender.connection.send(
-            BlockAnswers(
-                credit_bytes,
-                trouble=self.trouble,
-                takes_rows=self._storage.writer.takes_rows,
-                keeps=self._storage.writer.lacks_a_partner and self._unsaved_bytes < MAX_UNSAVED_BYTES,
-                news=self._followers.news,
-                generation_age_s=now - self._followers.generation_since,
-                agent_silent_s=self._live.agent_silent_s,
-                room_for_near_misses=self._live.room_for_near_misses,
-                rate_hz=self._live.rate_hz,
-                credit=self._credits.credit_for(sender.account, now),
-                clock_s=now,
-                members=members,
-                pattern_frames=self._pattern_frames,
-                **tickets,
-            )
+    def _answer(self, sender: _Sender, **fields: Any) -> None:
+        self._send_answers({sender: fields})
+
+    def _send_answers(self, own_fields: dict[_Sender, dict[str, Any]]) -> None:
+        if not own_fields:
+            return
+        now, known, writer = self._host.now(), self._host.membership.members.known, self._storage.writer
+        trouble = self.trouble
+        common = BlockAnswers(
+            0,
+            trouble=trouble,
+            takes_rows=writer.takes_rows,
+            keeps=bool(trouble) and writer.lacks_a_partner and self._unsaved_bytes < MAX_UNSAVED_BYTES,
+            news=self._followers.news,
+            generation_age_s=now - self._followers.generation_since,
+            agent_silent_s=self._live.agent_silent_s,
+            room_for_near_misses=self._live.room_for_near_misses,
+            rate_hz=self._live.rate_hz,
+            clock_s=now,
+            pattern_frames=self._pattern_frames,
         )
+        for sender, fields in own_fields.items():
+            members, sender.members = (None if known == sender.members else known), known
+            credit, credit_bytes = (
+                self._credits.credit_for(sender.account, now),
+                sender.answered_bytes + MOST_BYTES,
+            )
+            sender.connection.send(
+                replace(common, credit_bytes=credit_bytes, credit=credit, members=members, **fields)
+            )
 
 
 def _hand_back(sender: _Sender, block: ReducedBlock, *, under_way: bool) -> None:

@@ -42,7 +42,7 @@ class Members:
 
     def refusal(self, name: str) -> str:
         """Why this node takes nothing new. Empty if it is active."""
-        if (stage := self.known.stage(name)) == Stage.ACTIVE:
+        if not self.known.entries or (stage := self.known.stage(name)) == Stage.ACTIVE:
             return ""
         return f"{name} is {'still joining' if stage < Stage.ACTIVE else 'leaving'} the cluster."
 

@@ -31,7 +31,7 @@ _MAGIC = b"BL"
 # For the compiled reader: the first four bytes of each kind of packet as a number, and the limits.
 _STARTS = tuple(int.from_bytes(_MAGIC, "little") | version << 16 for version in (VERSION, SELF_CHECKED))
 HEADER_LIMITS = *_STARTS, MAX_BODY_BYTES, MAX_PAYLOAD_BYTES
-_HASH_IN_PLACE_BYTES = 256 << 10  # That takes less time than waking a thread.
+HASH_IN_PLACE_BYTES = 2 << 20  # That takes less time than waking a thread, and being woken by it.
 
 Buffer: TypeAlias = Any
 """Anything contiguous that `memoryview` accepts, structured numpy arrays included."""
@@ -114,7 +114,7 @@ def checksum_of(parts: Iterable[Buffer]) -> int:
 @in_steps
 def checksums_of(groups: Sequence[Sequence[Buffer]]) -> Steps[list[int]]:
     """`checksum_of` for each."""
-    if compiled.loops and sum(len(part) for parts in groups for part in parts) > _HASH_IN_PLACE_BYTES:
+    if compiled.loops and sum(len(part) for parts in groups for part in parts) > HASH_IN_PLACE_BYTES:
         return list((yield from compiled.loops.checksums_of(groups)))
     return list(map(checksum_of, groups))
 

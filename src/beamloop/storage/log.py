@@ -54,7 +54,6 @@ COMMITTERS = 5
 SHARED_FROM_BYTES = (
     1 << 20
 )  # Less than this waits for the second committer, so that a quiet log has few files.
-PARITY_LATER_FROM_BYTES = 256 << 10  # For less, another turn on a thread would cost more than the parity.
 PROBE_NAME = "probe"
 HUNG_AFTER_S = 10.0  # A disk that leaves a write or a read unanswered for so long has failed.
 
@@ -380,7 +379,7 @@ class Log:
             for append in group:
                 append.failure.set_result(reason)
                 del self._appends[append.failure]
-            if segment and (parity := segment.parity) and size_bytes >= PARITY_LATER_FROM_BYTES:
+            if segment and (parity := segment.parity) and parity.is_due:
                 await self.host.offload(parity.add)
             self._probing |= committer > 0 and not reason and self.times.probe_due(self.host.now())
             if self._probing and self._busy.keys() - {0} == {committer}:
@@ -463,8 +462,6 @@ class Log:
         yield from commit(self.host.disk, segment.name, step)
         if completed and (parity := segment.parity):
             parity.add_later(completed)
-            if sum(map(len, completed)) < PARITY_LATER_FROM_BYTES:
-                yield from parity.add.steps()
 
     def _note_damage(self, segment: Segment, n_mended: int) -> None:
         if not segment.damaged:

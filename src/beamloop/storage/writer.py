@@ -19,7 +19,7 @@ from functools import partial
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Caller
-from beamloop.net.wire import Buffer
+from beamloop.net.wire import HASH_IN_PLACE_BYTES, Buffer
 from beamloop.storage.batch import Batch, cut_by_size, new_batches
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.commit_times import LATELY_S
@@ -48,7 +48,6 @@ NARROW_SHUN_S = 10.0
 WIDER_FACTOR = 3  # A link that the archive shares already carries second copies at half the rate.
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
-HASH_IN_PLACE_BYTES = 1 << 20
 
 _Copies = dict[Peer, asyncio.Task[None]]
 

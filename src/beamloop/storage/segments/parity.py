@@ -29,6 +29,7 @@ MOST_GUESSES = 1 << 18  # For one file; they hold the GIL. Damage that needs mor
 _START = struct.pack("<4sH2x", b"BPAR", 1)
 _HEADER = struct.Struct("<8s3Q")  # The size of what is covered comes three times, and two must agree.
 _STEP_BYTES = 256 << 10  # Smaller parts are joined first, so that the GIL is given up seldom.
+_DUE_BYTES, _DUE_PARTS = 4 << 20, 256  # For less, a turn on a thread would cost more than the parity.
 _PAGE_BITS = 8 * PAGE_BYTES
 
 _Bytes = npt.NDArray[np.uint8]
@@ -55,7 +56,8 @@ class Parity:
 
     def __init__(self, parts: Iterable[Buffer] = ()) -> None:
         self._lock = threading.Lock()
-        self._put_off: deque[Buffer] = deque()
+        self._put_off: deque[memoryview] = deque()
+        self._put_off_bytes = 0
         self._n_pages = 0  # That are in the checksums and groups.
         self._checksums: list[npt.NDArray[np.uint64]] = []
         self._groups = np.zeros((MOST_GROUPS, PAGE_BYTES), np.uint8)
@@ -64,7 +66,14 @@ class Parity:
 
     def add_later(self, parts: Iterable[Buffer]) -> None:
         """Queue parts, which count as added and must not change. The next `add` or `pack` does the work."""
-        self._put_off.extend(parts)
+        for part in map(as_bytes, parts):
+            self._put_off.append(part)
+            self._put_off_bytes += len(part)
+
+    @property
+    def is_due(self) -> bool:
+        """Whether enough has been put off to be worth an `add`."""
+        return self._put_off_bytes >= _DUE_BYTES or len(self._put_off) >= _DUE_PARTS
 
     @in_steps
     def add(self, parts: Iterable[Buffer] = ()) -> Steps[None]:
@@ -73,8 +82,9 @@ class Parity:
             yield self._lock.acquire
         try:
             runs: list[_Bytes] = []
+            self._put_off_bytes = 0
             while self._put_off:
-                part = as_bytes(self._put_off.popleft())
+                part = self._put_off.popleft()
                 joined = len(part) if len(part) < _STEP_BYTES else -len(self._rest) % PAGE_BYTES
                 self._rest += part[:joined]
                 if joined < len(part) or len(self._rest) >= _STEP_BYTES:
