@@ -44,4 +44,6 @@ compiled.load()
 for size_bytes in 1_080_000, 8_640_000:
     for most_bytes in [0, 1 << 30] * 3:
         with tempfile.TemporaryDirectory(dir=sys.argv[1]) as name:
-            print(size_bytes, "reused" if most_bytes else "fresh", measure(Path(name), size_bytes, most_bytes))
+            print(
+                size_bytes, "reused" if most_bytes else "fresh", measure(Path(name), size_bytes, most_bytes)
+            )
