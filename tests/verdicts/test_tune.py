@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from beamloop.ledger.counting.recent_rings import RecentRings
-from beamloop.model.records import PEAK, ROW, Kind, Records
+from beamloop.model.records import ROW
 from beamloop.model.results import Interval
 from beamloop.model.trials import Stay, TuneCurve
 from beamloop.verdicts.tune.peak import Count, Reading
@@ -94,7 +94,7 @@ def test_the_ring_is_of_the_frames_asked_for_with_beam_and_counts_each_once():
     rings, rows = RecentRings(10), np.zeros(4, ROW)
     rows["frame"], rows["solvent"], rows["monitor"] = [0, 1, 2, 3], [1, 3, 0, 50], [np.nan, np.nan, 0, np.nan]
     for some in rows, rows[:1]:
-        rings.note(Records(Kind.FRAMES, 1, some, np.zeros(0, PEAK)))
+        rings.note(1, some)
     assert (rings.of(1, 0, 3).height, rings.of(1, 0, 3).monitor) == (2, 1)
     assert rings.of(2, 0, 3) is rings.of(1, 80, 83) is None
 

@@ -281,9 +281,11 @@ class Ledger:
         while True:
             affordable_s = min(ledger_state.fold_took_s / FOLDING_SHARE, LONGEST_FOLD_EVERY_S)
             every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s, affordable_s)
+            if ledger_state.join.has_more:
+                every_s = 2 * ledger_state.fold_took_s
             if (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
                 ledger_state.fold()
-                wait_s = every_s
+                wait_s = ledger_state.fold_took_s if ledger_state.join.has_more else every_s
             await asyncio.sleep(wait_s)
 
     async def _keep_hearing_published(self) -> None:

@@ -33,6 +33,8 @@ from beamloop.refine.protocol import (
 
 # An answer waits for others for this share of the time that its hit took, within these limits.
 GATHER_COSTS, LEAST_GATHER_S, LONGEST_GATHER_S = 0.005, 0.003, 0.025
+# The same for a broker, whose packets wake the one ledger, and which has hits in stock for its workers meanwhile.
+BROKER_GATHER_COSTS, BROKER_LONGEST_GATHER_S = 0.025, 0.05
 # Where no verdict waits. A packet costs both ends more than a quick hit takes to index, and brings another in return.
 UNHURRIED_GATHER_S = 0.012
 _LONGEST_ROUND_TRIP_S = 0.5  # Credit does not grow beyond this, or a stall would breed a long queue.
@@ -85,7 +87,12 @@ class Intake:
     def answer(self, job: Job, answer: Answer) -> None:
         loop = asyncio.get_running_loop()
         least_s = LEAST_GATHER_S if job.priority == Priority.URGENT else UNHURRIED_GATHER_S
-        due_at = loop.time() + min(max(GATHER_COSTS * answer.held_s, least_s), LONGEST_GATHER_S)
+        share, most_s = (
+            (GATHER_COSTS, LONGEST_GATHER_S)
+            if self._one_of_many
+            else (BROKER_GATHER_COSTS, BROKER_LONGEST_GATHER_S)
+        )
+        due_at = loop.time() + min(max(share * answer.held_s, least_s), most_s)
         if due_at < self._due_at:
             if self._sending:
                 self._sending.cancel()

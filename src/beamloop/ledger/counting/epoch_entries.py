@@ -115,7 +115,7 @@ class EpochEntries:
         epoch_entries._open, epoch_entries._chunks = None, list(saved.slices)
         epoch_entries._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
         epoch_entries._order = None if saved.windows is None else WindowOrder(saved.windows)
-        epoch_entries._totals = _sums(epoch_entries._slices)
+        epoch_entries._totals = _counts(epoch_entries._slices).sum(axis=0, dtype=np.int64)
         epoch_entries._totals[0] = epoch_entries.captured
         epoch_entries._near_misses += epoch_entries._notes["near_misses"].sum(axis=0)
         for index in np.flatnonzero(epoch_entries.slices["included"] >= epoch_entries._most_of_a_slice)[
@@ -460,14 +460,14 @@ class EpochEntries:
         slices = self._slices
         indices = indices[slices["finished"][indices] == 0]
         if len(indices):
-            self._totals -= _sums(slices[indices])
+            kernels.add_counts(self._totals, _counts(slices)[indices], -1)
             slices["finished"][indices], slices["covered"][indices] = 1, slices["settled"][indices]
-            self._totals += _sums(slices[indices])
+            kernels.add_counts(self._totals, _counts(slices)[indices], 1)
             self._changed.update(indices.tolist())
 
     def wrote(self, number: int, places: kernels.Places) -> None:
         """Note that these places of a page were written."""
-        within = np.flatnonzero(np.bincount(places // self.grid.slice_frames))
+        within = np.bincount(places // self.grid.slice_frames).nonzero()[0]
         self._written.update((within + self._place_of(number) * self.grid.window_slices).tolist())
         self._pages.wrote((self.epoch.number, number))
 
@@ -479,18 +479,22 @@ class EpochEntries:
             by_page.setdefault(index // width, []).append(index % width)
         for place, which in by_page.items():
             page = self._pages.resident[self.epoch.number, self.windows[place]]
-            slices = self._slices[place * width : (place + 1) * width]
-            self._totals -= _sums(slices)
-            size, first_frame = self.grid.slice_frames, self.first_frame_of(place * width)
-            kernels.summarise(page, size, np.array(which), slices)
-            kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
-            self._near_misses -= self._notes["near_misses"][place]
-            kernels.take_notes(page, self._notes[place : place + 1])
-            self._near_misses += self._notes["near_misses"][place]
-            self.tags.recount(place, page)
-            self.digests.renew(place, first_frame, page)
+            first_frame, slices = (
+                self.first_frame_of(place * width),
+                self._slices[place * width : (place + 1) * width],
+            )
+            filled = page[: self.epoch.first_frame + self.captured - first_frame]
+            kernels.add_counts(self._totals, _counts(slices), -1)
+            kernels.recount(
+                page, self.epoch.run, first_frame, self.grid.slice_frames, np.array(which), slices
+            )
+            kernels.add_counts(self._totals, _counts(slices), 1)
+            kernels.take_notes(filled, self._notes[place : place + 1], self._near_misses)
+            self.tags.recount(place, filled)
+            self.digests.renew(
+                place, first_frame, filled if np.count_nonzero(slices["indexed"]) else page[:0]
+            )
             self._count_single_hits(self.windows[place], page)
-            self._totals += _sums(slices)
             self._find_full_run(first_frame, page, which[-1])
         self._finish_whole()
         changed = sorted(self._changed | self._written)
@@ -502,9 +506,7 @@ class EpochEntries:
         return changed
 
     def _find_answered(self, indices: kernels.Places) -> None:
-        slices = self._slices[indices]
-        answered = (slices["refined"] == slices["hits"]) & (slices["included"] > 0)
-        self.answered.update(indices[answered & (slices["finished"] == 0)].tolist())
+        self.answered.update(kernels.answered_among(self._slices, indices).tolist())
 
     def _finish_whole(self) -> None:
         size, settled_runs = self.grid.slice_frames, self._slices["settled_run"]
@@ -533,16 +535,13 @@ class EpochEntries:
         captured = self.epoch.first_frame + self.captured - first_frame
         start = max(self.full_until - first_frame - size, 0)
         stop = min((last_written + 2) * self.grid.slice_frames, captured)
-        included = page["marks"][start:stop] & Mark.INCLUDED.value != 0
-        places = start + np.flatnonzero(included)
-        most = min(size // 2 + 1, self._most_of_a_slice)
-        ends = places[most - 1 :]
-        if len(full := ends[ends - places[: len(ends)] < size]):
-            self.full_until = max(self.full_until, first_frame + int(full[-1]) + 1)
+        if end := kernels.end_of_full_run(page[start:stop], size, min(size // 2 + 1, self._most_of_a_slice)):
+            self.full_until = max(self.full_until, first_frame + start + end)
 
 
-def _sums(slices: Table) -> Table:
-    return np.asarray(slices.view(np.int32).reshape(-1, len(_FIELDS)).sum(axis=0, dtype=np.int64))
+def _counts(slices: Table) -> Table:
+    """A view with a column for each field."""
+    return slices.view(np.int32).reshape(-1, len(_FIELDS))
 
 
 def _grown(table: Table, size: int) -> Table:

@@ -5,6 +5,7 @@ the epoch that holds its frame number. Nothing else about a row, least of all wh
 Rows that the map does not hold never keep out those that it does: see `aside`.
 """
 
+import math
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 
@@ -12,7 +13,7 @@ import numpy as np
 
 from beamloop.ledger.counting import kernels, plots
 from beamloop.ledger.counting.all_epochs import AllEpochs
-from beamloop.ledger.counting.batch_group import BatchGroup
+from beamloop.ledger.counting.batch_group import BatchGroup, gathered, rows_of
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.columns import Columns
 from beamloop.ledger.counting.epoch_entries import EpochEntries
@@ -46,10 +47,15 @@ MAX_HITS_DRAWN = 24  # In one fold into one page. Beyond it, an even choice of t
 RECENT_WINDOWS = 10
 # Judging an epoch takes some milliseconds. So rows of the epochs before the newest few may have to wait their turn.
 NEWEST_EPOCHS, BACKLOG_EPOCHS_A_FOLD = 8, 3
+# So that a fold takes a few milliseconds, it writes only so many pages besides those of the newest frames.
+OLDER_PAGES_A_FOLD = 3
 MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]
 """By epoch, the slices that may have changed. An empty list: only the epoch's own state did."""
+
+_Pieces = dict[tuple[int, int, Kind], list[tuple[BatchGroup, kernels.Places]]]
+"""By epoch, window and kind: the rows that one fold takes, as places in their groups."""
 
 
 class EpochJoin:
@@ -82,6 +88,8 @@ class EpochJoin:
         self._touched: set[int] = set()
         self._backlog_end = self._backlog_room = 0  # The epochs before the first get so many turns in a fold.
         self.backlog_taken: set[int] = set()  # Those that had one in the last fold.
+        self._pages_left = 0  # Of the older pages that this fold may write.
+        self.has_more = False  # The last fold left some rows only so that it would be brief.
         self._young: set[int] = set()  # The epochs that have not expired as a whole.
         self._first_awaiting_pixels = 0  # The same, for pixels.
 
@@ -150,8 +158,6 @@ class EpochJoin:
         elif len(records.rows):
             self._arrived.setdefault((records.kind, records.run), []).append(lot)
             self.waiting_bytes += records.rows.nbytes + records.details.nbytes
-            if records.kind in FRAME_KINDS:
-                self.rings.note(records)
 
     def apply_map(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
         """Take in the epochs that are new or have changed, and the watermark of the same instant."""
@@ -238,21 +244,32 @@ class EpochJoin:
             yield epoch_entries, min(before, epoch_entries.captured)
 
     def fold(self, backlog_epochs: int | None = None) -> Changes:
-        """Fold every row that need not wait. It takes only so many epochs of a backlog, unless that fills memory."""
+        """Fold every row that need not wait.
+
+        With `backlog_epochs` it is brief, unless that fills memory: it takes only so many epochs of a backlog, and only
+        a few pages besides those of the newest frames.
+        """
         is_rationed = (
             backlog_epochs is not None and self.unread is None and self.waiting_bytes < MAX_WAITING_BYTES // 4
         )
         self._backlog_end = len(self.entries_by_epoch) - NEWEST_EPOCHS if is_rationed else 0
         self._backlog_room, self.backlog_taken = backlog_epochs or 0, set()
-        self._parcels += map(BatchGroup.of, self._arrived.values())
+        self._pages_left, self.has_more = OLDER_PAGES_A_FOLD if is_rationed else sys.maxsize, False
+        for parcel in map(BatchGroup.of, self._arrived.values()):
+            self._parcels.append(parcel)
+            if parcel.kind in FRAME_KINDS:
+                self.rings.note(parcel.run, parcel.rows)
         self._arrived = {}
         self._expiry_records = [
             (batch, expiry_record)
             for batch, expiry_record in self._expiry_records
             if not self._honour(expiry_record)
         ]
+        pieces: _Pieces = {}
         for parcel in self._parcels:
-            self._fold_parcel(parcel)
+            self._choose_from(parcel, pieces)
+        for (number, window, _), its_pieces in pieces.items():
+            self._fold_page(self.entries_by_epoch[number], window, *gathered(its_pieces))
         self._parcels = self.aside.make_room([it for it in self._parcels if len(it.waiting)], self.frontier)
         self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
         self._unsaved_bytes = self.pages.unsaved_bytes
@@ -332,7 +349,8 @@ class EpochJoin:
         first = min((epoch.first_frame for epoch in newest if epoch.run == run), default=sys.maxsize)
         return int(np.searchsorted(frames, first))
 
-    def _fold_parcel(self, parcel: BatchGroup) -> None:
+    def _choose_from(self, parcel: BatchGroup, pieces: _Pieces) -> None:
+        """Move the rows that need not wait from the parcel to the pieces."""
         if parcel.first >= self.frontier:
             return
         frames = parcel.rows["frame"][parcel.waiting]
@@ -357,18 +375,29 @@ class EpochJoin:
             first, size = epoch_entries.epoch.first_frame, self.grid.window_frames
             number = (frame - first) // size
             end = int(np.searchsorted(frames, first + min((number + 1) * size, epoch_entries.captured)))
-            page, drawn = epoch_entries.page(number), epoch_entries.page(PLOTS_PAGE)
-            if page is None or drawn is None:
+            key = epoch_entries.epoch.number, number, parcel.kind
+            if key not in pieces and not self._has_room_for(epoch_entries, number, parcel.kind):
                 left.append(parcel.waiting[start:end])
             elif len(
                 chosen := self._without_later_versions(parcel, parcel.waiting[start:end], epoch_entries)
             ):
-                places = parcel.rows["frame"][chosen] - (first + number * size)
-                firsts = self._fold_page(epoch_entries, number, page, places, parcel, chosen)
-                self.wrote(epoch_entries, number, places)
-                self._draw(epoch_entries, drawn, parcel, firsts)
+                pieces.setdefault(key, []).append((parcel, chosen))
+                self.pages.wrote(key[:2])  # Already, so that it counts towards `crowded`.
             start = end
         parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
+
+    def _has_room_for(self, epoch_entries: EpochEntries, window: int, kind: Kind) -> bool:
+        """Whether this fold can write the page. If it is on the disk, this asks for it."""
+        is_newest = (epoch_entries.epoch.run, epoch_entries.first_frame_of_window(window + 2)) > self.frontier
+        is_older = not (is_newest and kind in FRAME_KINDS)
+        if is_older and not self._pages_left:
+            self.has_more = True
+            return False
+        page, drawn = epoch_entries.page(window), epoch_entries.page(PLOTS_PAGE)
+        if page is None or drawn is None:
+            return False
+        self._pages_left -= is_older
+        return True
 
     def _without_later_versions(
         self, parcel: BatchGroup, chosen: kernels.Places, epoch_entries: EpochEntries
@@ -376,41 +405,34 @@ class EpochJoin:
         """Sets aside the outcomes of an indexing version that the map lacks. That of another past never comes."""
         if parcel.kind != Kind.OUTCOMES:
             return chosen
-        later = outcome_version(parcel.rows.take(chosen)) > epoch_entries.epoch.indexing.version
+        later = outcome_version(parcel.rows)[chosen] > epoch_entries.epoch.indexing.version
         if not later.any():
             return chosen
         for stream, sequence in np.unique(parcel.origins[["stream", "sequence"]][chosen[later]]).tolist():
             self._of_later_versions.add_range(stream, sequence, sequence + 1)
         return chosen[~later]
 
-    def _fold_page(
-        self,
-        epoch_entries: EpochEntries,
-        number: int,
-        page: Table,
-        places: kernels.Places,
-        parcel: BatchGroup,
-        chosen: kernels.Places,
-    ) -> kernels.Places:
-        """Returns those of `chosen` that are their frame's first record, or its first lattice."""
-        records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
-        if parcel.kind in FRAME_KINDS:
-            q, origins = self.reader.vectors(records, epoch_entries.epoch), parcel.origins.take(chosen)
-            marks = self.reader.marks(records, epoch_entries.epoch, q)
+    def _fold_page(self, epoch_entries: EpochEntries, number: int, records: Records, origins: Table) -> None:
+        epoch, rows, key = epoch_entries.epoch, records.rows, (epoch_entries.epoch.number, number)
+        page, places = self.pages.resident[key], rows["frame"] - epoch_entries.first_frame_of_window(number)
+        news = np.zeros(len(rows), np.int64)  # Which are their frame's first record, or its first lattice.
+        if records.kind in FRAME_KINDS:
+            q = self.reader.vectors(records, epoch)
+            marks = self.reader.marks(records, epoch, q)
             epoch_entries.findings.conflicts += kernels.fold_rows(
-                page, places, records, origins, marks, epoch_entries.epoch, news
+                page, places, records, origins, marks, epoch, news
             )
-            if (no_jet := marks & Mark.NO_JET.value != 0).any():
-                epoch_entries.note_dark(number, places[no_jet & (news != 0) & may_be_dark(records.rows)])
-            self._note_energies(epoch_entries, records.rows["photon_ev"])
-            epoch_entries.findings.jet_unknown += count_jet_unknown(records.rows["flags"].compress(news))
-            if (key := (epoch_entries.epoch.number, number)) in self.vectors or not self._is_history(
-                epoch_entries, number
-            ):
-                self.vectors.keep(key, page, places, origins, records.rows, q)
+            if np.count_nonzero(no_jet := marks & Mark.NO_JET.value):
+                epoch_entries.note_dark(number, places[(no_jet != 0) & (news != 0) & may_be_dark(rows)])
+            self._note_energies(epoch_entries, rows["photon_ev"])
+            epoch_entries.findings.jet_unknown += count_jet_unknown(rows["flags"].compress(news))
+            if key in self.vectors or not self._is_history(epoch_entries, number):
+                self.vectors.keep(key, page, places, origins, rows, q)
+            self._draw_peaks(epoch_entries, records, news)
         else:
-            kernels.fold_outcomes(page, places, records.rows, epoch_entries.epoch.indexing.version, news)
-        return chosen.compress(news)
+            kernels.fold_outcomes(page, places, rows, epoch.indexing.version, news)
+            self._draw_crystals(epoch_entries, records, news)
+        self.wrote(epoch_entries, number, places)
 
     def _note_energies(self, epoch_entries: EpochEntries, photon_ev: Table) -> None:
         epoch_entries.findings.energies = epoch_entries.findings.energies.with_frames(
@@ -425,29 +447,31 @@ class EpochJoin:
         )
         return self.is_unread(epoch_entries.epoch.number) and not is_newest
 
-    def _draw(
-        self, epoch_entries: EpochEntries, drawn: Table, parcel: BatchGroup, firsts: kernels.Places
-    ) -> None:
-        if parcel.kind in FRAME_KINDS:
-            firsts = firsts[parcel.rows["flags"][firsts] & RowFlag.HIT.value != 0]
-        if not len(firsts):
+    def _plots_to_write(self, epoch_entries: EpochEntries) -> Table:
+        self.pages.wrote(key := (epoch_entries.epoch.number, PLOTS_PAGE))
+        return self.pages.resident[key]
+
+    def _draw_peaks(self, epoch_entries: EpochEntries, records: Records, news: kernels.Places) -> None:
+        if len(hits := (news * (records.rows["flags"] & RowFlag.HIT.value)).nonzero()[0]):
+            some = rows_of(records, hits[:: -(-len(hits) // MAX_HITS_DRAWN)])
+            epoch = epoch_entries.epoch.at_version(0)
+            plots.draw_peaks(self._plots_to_write(epoch_entries), some, self.reader, epoch)
+
+    def _draw_crystals(self, epoch_entries: EpochEntries, records: Records, news: kernels.Places) -> None:
+        if not len(firsts := news.nonzero()[0]):
             return
-        self.pages.wrote((epoch_entries.epoch.number, PLOTS_PAGE))
-        if parcel.kind in FRAME_KINDS:
-            some = firsts[:: -(-len(firsts) // MAX_HITS_DRAWN)]
-            plots.draw_peaks(drawn, parcel.records(some), self.reader, epoch_entries.epoch.at_version(0))
-            return
-        findings, before = epoch_entries.findings, int(drawn["cell"].sum())
-        findings.cells_superseded = False
+        findings, drawn = epoch_entries.findings, self._plots_to_write(epoch_entries)
+        findings.cells_superseded, before = False, int(drawn["cell"].sum())
         plots.draw_crystals(
-            drawn, parcel.records(firsts).details, plots.axes_of(self.reader, epoch_entries.epoch)
+            drawn, rows_of(records, firsts).details, plots.axes_of(self.reader, epoch_entries.epoch)
         )
         # Looked for again each time that the histograms have grown by a few percent.
-        if int(16 * np.log1p(drawn["cell"].sum())) > int(16 * np.log1p(before)):
+        if int(16 * math.log1p(drawn["cell"].sum())) > int(16 * math.log1p(before)):
             findings.second_form_share = plots.second_form_share(drawn)
-        if (frame := int(parcel.rows["frame"][firsts[-1]])) > findings.newest_indexed:
+        newest = firsts[[(frames := records.rows["frame"][firsts]).argmax()]]
+        if (frame := int(frames.max())) > findings.newest_indexed:
             findings.newest_indexed = frame
-            findings.newest_crystals = parcel.records(firsts[-1:]).details.tobytes()
+            findings.newest_crystals = rows_of(records, newest).details.tobytes()
 
 
 def _require_same(epoch_entries: EpochEntries, epoch: Epoch) -> None:

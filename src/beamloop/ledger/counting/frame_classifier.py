@@ -19,6 +19,7 @@ from beamloop.model.indexing import Indexing
 from beamloop.model.records import JOIN_IN_DOUBT, Records, RowFlag, Table, sent_tags
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
+from beamloop.science.compile.jit import kernel
 from beamloop.science.energies import (
     NONE_OVERRULED,
     Overruled,
@@ -126,7 +127,9 @@ class FrameClassifier:
     def vectors(self, records: Records, epoch: Epoch) -> npt.NDArray[np.float32]:
         """(n, 3) scattering vectors of the peaks, in 1/angstrom."""
         rows, peaks = records.rows, records.details
-        photon_ev = self.energies(rows, epoch).repeat(rows["n_peaks"])
+        photon_ev = None  # Most detectors give none, and one for each peak takes as long as all the rest.
+        if np.count_nonzero(rows["photon_ev"] > 0) or not len(peaks):
+            photon_ev = self.energies(rows, epoch).repeat(rows["n_peaks"])
         q = self.geometry_of(epoch).q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
         return q.astype(np.float32)
 
@@ -152,30 +155,43 @@ class FrameClassifier:
         findings = screener.screen(
             rows, q, distance_of(epoch), self.min_peaks_of(epoch), epoch.screening_rules
         )
-        no_beam = rows["monitor"] <= 0
-        # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
-        findings[no_beam] &= Finding.NOT_A_CRYSTAL.value
-        if not self._has_jet:
-            findings -= findings & Finding.NO_JET.value
-        stored_hit = (rows["flags"] & RowFlag.HIT.value) != 0
         # Such a frame may hold two shots. Where the sender gives the tags, the number is only one without a name.
         in_doubt = (sent_tags(rows) == JOIN_IN_DOUBT) & (
             not epoch.tagging.names or epoch.tagging.by != "sender"
         )
-        findings[in_doubt] = 0  # Or it might be indexed, to check the screening.
-        no_jet = (findings & Finding.NO_JET.value) != 0
-        other = (rows["reduction"] != epoch.reduction) | self._miscounted(rows, opened) | in_doubt
-        marks = (findings.astype(np.intp) << FINDINGS_SHIFT | Mark.INCLUDED.value).astype(np.uint16)
-        for mark, where in (
-            (Mark.STORED_HIT, stored_hit),
-            (Mark.HIT, stored_hit & (findings & Finding.NOT_A_CRYSTAL.value == 0) & ~in_doubt),
-            (Mark.NO_BEAM, no_beam),
-            (Mark.NO_JET, no_jet),
-            (Mark.OTHER_REDUCTION, other),
-            (Mark.USABLE, ~(no_beam | no_jet | other)),
-        ):
-            marks |= where * np.uint16(mark.value)
-        return marks
+        other = (rows["reduction"] != epoch.reduction) | self._miscounted(rows, opened)
+        return _marks(rows["flags"].copy(), rows["monitor"].copy(), findings, in_doubt, other, self._has_jet)
+
+
+@kernel(nogil=False)
+def _marks(
+    flags: Table, monitor: Table, findings: Table, in_doubt: Table, other: Table, has_jet: bool
+) -> Marks:
+    """`other` says which frames were reduced under other settings than their epoch's."""
+    marks = np.empty(len(flags), np.uint16)
+    for i in range(len(flags)):
+        found, no_beam = np.int64(findings[i]), monitor[i] <= 0
+        if (
+            no_beam
+        ):  # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
+            found &= Finding.NOT_A_CRYSTAL.value
+        if not has_jet:
+            found &= ~Finding.NO_JET.value
+        if in_doubt[i]:  # Or it might be indexed, to check the screening.
+            found = np.int64(0)
+        stored_hit, no_jet = flags[i] & RowFlag.HIT.value != 0, found & Finding.NO_JET.value != 0
+        is_other = other[i] | in_doubt[i]
+        marks[i] = (
+            found << FINDINGS_SHIFT
+            | Mark.INCLUDED.value
+            | Mark.STORED_HIT.value * stored_hit
+            | Mark.HIT.value * (stored_hit & (found & Finding.NOT_A_CRYSTAL.value == 0) & (not in_doubt[i]))
+            | Mark.NO_BEAM.value * no_beam
+            | Mark.NO_JET.value * no_jet
+            | Mark.OTHER_REDUCTION.value * is_other
+            | Mark.USABLE.value * (not (no_beam | no_jet | is_other))
+        )
+    return marks
 
 
 @lru_cache(maxsize=64)

@@ -159,9 +159,16 @@ def fold_outcomes(page: Table, places: Places, outcomes: Table, version: int, ne
         entry.resolution_a, entry.version = outcome.resolution_a, version
 
 
+@kernel(nogil=False)
+def recount(page: Table, run: int, first_frame: int, slice_frames: int, which: Places, slices: Table) -> None:
+    """Make these of the page's slices agree with its entries."""
+    _summarise(page, slice_frames, which, slices)
+    _measure_samples(page, run, first_frame, slice_frames, which, slices)
+
+
 @kernel()
-def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> None:
-    """Recount these slices of the page. `captured` is left alone, and an outcome counts only for a hit."""
+def _summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> None:
+    """`captured` is left alone, and an outcome counts only for a hit."""
     for index in which:
         counts = slices[index]
         counts.included = counts.hits = counts.refined = counts.indexed = counts.multiple = 0
@@ -201,32 +208,37 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
 
 
 @kernel()
-def measure_samples(
+def _measure_samples(
     page: Table, run: int, first_frame: int, slice_frames: int, which: Places, slices: Table
 ) -> None:
     """A slice's sample reaches to the highest key that has an outcome. No record can lower any of these counts."""
+    keys = np.empty(slice_frames, np.int64)  # Of the settled frames.
     for index in which:
         counts, first = slices[index], index * slice_frames
         threshold, settled, settled_run, covered = NO_KEY, 0, 0, 0
-        for place in range(first, first + slice_frames):
-            if page[place].status or page[place].facts & _ONCE_ANSWERED:
-                threshold = max(threshold, sample_key(run, first_frame + place))
-        for place in range(first, first + slice_frames):
-            entry = page[place]
-            if entry.marks and (
-                entry.status or entry.facts & (_ONCE_ANSWERED | _BLANK_SEEN) or not entry.marks & _HIT
-            ):
-                settled += 1
-                settled_run += settled_run == place - first
-                covered += sample_key(run, first_frame + place) <= threshold
+        # There are no branches here, since each would be a coin toss.
+        for place in range(slice_frames):
+            entry, key = page[first + place], sample_key(run, first_frame + first + place)
+            answered = (entry.status != 0) | (entry.facts & _ONCE_ANSWERED != 0)
+            is_settled = (entry.marks != 0) & (
+                answered | (entry.facts & _BLANK_SEEN != 0) | (entry.marks & _HIT == 0)
+            )
+            threshold = max(threshold, (key + 1) * answered - 1)
+            keys[settled] = key
+            settled += is_settled
+            settled_run += settled == place + 1
+        for key in keys[:settled]:
+            covered += key <= threshold
         counts.settled, counts.settled_run = settled, settled_run
         counts.covered = settled if counts.finished else covered
 
 
-@kernel()
-def take_notes(page: Table, notes: Table) -> None:
-    """Recount the page's one NOTES."""
+@kernel(nogil=False)
+def take_notes(page: Table, notes: Table, near_misses: Places) -> None:
+    """Recount the page's one NOTES, and correct the epoch's sums of near misses."""
     note = notes[0]
+    for kind in range(len(near_misses)):
+        near_misses[kind] -= note.near_misses[kind]
     note.marked[:] = 0
     note.reasons[:] = 0
     note.near_misses[:] = 0
@@ -236,10 +248,42 @@ def take_notes(page: Table, notes: Table) -> None:
         if marks >> _FIRST_RARE_BIT:
             for bit in range(_FIRST_RARE_BIT, 16):
                 note.marked[bit] += marks >> bit & 1
-        if counts_as_hit(page[i]) and reason < len(note.reasons):
-            note.reasons[reason] += 1
+        if reason < len(note.reasons):
+            note.reasons[reason] += counts_as_hit(page[i])
         if counts_as_near_miss(page[i]):
             note.near_misses[0 if is_kept_near_miss(page[i]) else 1] += 1
             note.near_misses[2] += page[i].facts & _DEFAULT_HIT != 0
         if marks == 0 and 0 < i < len(page) - 1 and page[i - 1].marks and page[i + 1].marks:
             note.absent_alone += 1
+    for kind in range(len(near_misses)):
+        near_misses[kind] += note.near_misses[kind]
+
+
+@kernel(nogil=False)
+def add_counts(totals: Places, counts: npt.NDArray[np.int32], sign: int) -> None:
+    for row in counts:
+        for field in range(len(totals)):
+            totals[field] += sign * row[field]
+
+
+@kernel(nogil=False)
+def answered_among(slices: Table, indices: Places) -> Places:
+    """Those that are not finished, though they have frames and no hit without an outcome."""
+    found, count = np.empty(len(indices), np.int64), 0
+    for index in indices:
+        it, found[count] = slices[index], index
+        count += it.refined == it.hits and it.included > 0 and not it.finished
+    return found[:count]
+
+
+@kernel(nogil=False)
+def end_of_full_run(entries: Table, size: int, most: int) -> int:
+    """After the last included frame that ends a run of `size` frames of which `most` are included. 0 if none does."""
+    included = end = 0
+    for place in range(len(entries)):
+        included += entries[place].marks != 0
+        if place >= size:
+            included -= entries[place - size].marks != 0
+        if included >= most and entries[place].marks:
+            end = place + 1
+    return end

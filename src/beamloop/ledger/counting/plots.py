@@ -135,16 +135,24 @@ def cell_of(page: Table, axes: Axes) -> dict[str, Interval]:
     return found
 
 
+@kernel(nogil=False)
 def second_form_share(page: Table) -> float:
     """The share of crystals beyond a clear dip in any parameter's histogram. 0 if there is none."""
     best = 0.0
-    for counts in page["cell"][0]:
-        smooth = np.convolve(counts, _SMOOTHING, "same")
-        top = int(smooth.argmax())
-        for outwards, raw in ((smooth[top:], counts[top:]), (smooth[top::-1], counts[top::-1])):
-            dips = np.minimum.accumulate(outwards)
-            # Twice the dip, and five standard deviations of the counts above it.
-            risen = np.flatnonzero((outwards > 2 * dips) & ((outwards - dips) ** 2 > 25 * (outwards + dips)))
-            if len(risen):
-                best = max(best, float(raw[outwards[: risen[0]].argmin() :].sum() / counts.sum()))
+    for counts in page[0]["cell"]:
+        smooth, reach = np.zeros(len(counts)), len(_SMOOTHING) // 2
+        for place in range(len(counts)):
+            for other in range(max(place - reach, 0), min(place + reach + 1, len(counts))):
+                smooth[place] += counts[other] * _SMOOTHING[other - place + reach]
+        top = smooth.argmax()
+        for way, end in ((1, len(counts)), (-1, -1)):
+            dip = top
+            for place in range(top, end, way):
+                dip = place if smooth[place] < smooth[dip] else dip
+                high, low = smooth[place], smooth[dip]
+                # Twice the dip, and five standard deviations of the counts above it.
+                if high > 2 * low and (high - low) ** 2 > 25 * (high + low):
+                    beyond = counts[dip:] if way > 0 else counts[: dip + 1]
+                    best = max(best, beyond.sum() / counts.sum())
+                    break
     return best if best >= LEAST_SECOND_FORM_SHARE else 0.0

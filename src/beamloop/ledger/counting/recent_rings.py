@@ -5,8 +5,9 @@ import math
 import numpy as np
 
 from beamloop.model.live import DARK_PHOTONS
-from beamloop.model.records import Records
+from beamloop.model.records import Table
 from beamloop.model.trials import Ring
+from beamloop.science.compile.jit import kernel
 
 KEPT_S = 8.0
 _KEPT = np.dtype([("run", "i8"), ("frame", "i8"), ("solvent", "f4"), ("monitor", "f4"), ("background", "f4")])
@@ -18,11 +19,8 @@ class RecentRings:
     def __init__(self, rate_hz: float) -> None:
         self._kept = np.zeros(math.ceil(KEPT_S * rate_hz), _KEPT)
 
-    def note(self, records: Records) -> None:
-        places = records.rows["frame"] % len(self._kept)
-        self._kept["run"][places] = records.run
-        for name in "frame", "solvent", "monitor", "background":
-            self._kept[name][places] = records.rows[name]
+    def note(self, run: int, rows: Table) -> None:
+        _keep(self._kept, run, rows)
 
     def of(self, run: int, first_frame: int, end_frame: int) -> Ring | None:
         """The ring of those of these frames that had beam. None unless several of them are still kept."""
@@ -38,3 +36,11 @@ class RecentRings:
             max(kept["background"].mean(), heights.mean()) < DARK_PHOTONS
         )
         return Ring(float(heights.mean()), error, monitor if math.isfinite(monitor) else 1.0, dark)
+
+
+@kernel(nogil=False)
+def _keep(kept: Table, run: int, rows: Table) -> None:
+    for row in rows:
+        it = kept[row.frame % len(kept)]
+        it.run, it.frame = run, row.frame
+        it.solvent, it.monitor, it.background = row.solvent, row.monitor, row.background

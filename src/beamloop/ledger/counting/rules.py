@@ -151,11 +151,13 @@ def are_candidates(entries: Any) -> Any:
     return (entries["marks"] & _HIT != 0) | (entries["facts"] & _TO_RECHECK != 0)
 
 
+@step()
 def candidates_in(counts: Any) -> Any:
     """The candidates of each SLICE, or in an epoch's totals."""
     return counts["hits"] - counts["recovered"] + counts["to_recheck"]
 
 
+@step()
 def answered_in(counts: Any) -> Any:
     """Those of the `candidates_in` the same counts that have an outcome."""
     return counts["refined"] - counts["recovered_refined"] + counts["rechecked"]

@@ -40,12 +40,12 @@ from beamloop.refine.protocol import (
 )
 from beamloop.storage.batch import select_rows
 
-ROUND_S = 0.01  # Between two looks for room and work.
+ROUND_S = 0.02  # Between two looks for room and work.
 CONFIRM_S = 15.0  # An outcome that is not counted so long after its save is lost, and its hit is sent again.
 # Unless a verdict waits, a broker that holds this share of its credit gets more only so often, in larger orders.
 WELL_STOCKED, TOP_UP_EVERY_S = 0.75, 0.04
-# Likewise, an outcome may wait for its save for this share of what a hit costs.
-HOLD_COSTS, LONGEST_HOLD_S = 0.1, 0.5
+# An outcome may wait for its save for this share of what a hit costs, or for the second if a verdict waits for it.
+HOLD_COSTS, URGENT_HOLD_COSTS, LONGEST_HOLD_S = 0.1, 0.05, 0.5
 MAX_UNSAVED = 50_000  # Outcomes. Beyond it no more work is sent.
 MAX_ABSENT = 20_000  # Hits that cannot be done. Beyond it, the backfill of their epochs waits.
 BROKER_MISSED_AFTER_S = 0.6  # Six of its credits.
@@ -315,7 +315,7 @@ class Dispatcher:
         for order in answered:
             self._retries.note_done(order)
         urgent = any(order.priority == Priority.URGENT for order in answered)
-        may_wait_s = 0.0 if urgent else min(HOLD_COSTS * broker.credit.cost_s, LONGEST_HOLD_S)
+        may_wait_s = min((URGENT_HOLD_COSTS if urgent else HOLD_COSTS) * broker.credit.cost_s, LONGEST_HOLD_S)
         self._saver.add(records, may_wait_s, expect_outcomes)
 
     def _without_doubted(

@@ -1,7 +1,7 @@
 """Saves the outcomes that brokers return, in batches.
 
-Slow hits end scattered over many slices, and a ledger pays for each slice that a batch touches. So an outcome that no
-verdict waits for may be held back, to share its batch with more of its neighbours.
+Slow hits end scattered over many slices, and a ledger pays for each slice that a batch touches. So an outcome may be
+held back for a small share of what its hit cost, to share its batch with more of its neighbours.
 
 A batch holds one run, and a backlog may have hundreds of short runs. Each save therefore takes all that is due of its
 run, and every other save is for the newest run, so that the current verdict never waits behind a backlog.
@@ -9,6 +9,7 @@ run, and every other save is for the newest run, so that the current verdict nev
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from itertools import cycle
 from typing import NamedTuple, NoReturn
@@ -38,6 +39,8 @@ class OutcomeSaver:
         self.unsaved = 0
         self._save = save
         self._held: list[_Packet] = []
+        self._timer: asyncio.TimerHandle | None = None  # For the held packet that is due first.
+        self._release_at = math.inf
         self._due: dict[int, list[_Packet]] = {}  # By run. The run that has waited longest comes first.
         self._any_due = asyncio.Event()
         self._turns = asyncio.Semaphore(SAVES_AT_ONCE)
@@ -48,8 +51,11 @@ class OutcomeSaver:
         if may_wait_s < PAUSE_S:
             self._make_due([_Packet(records, on_saved)])
             return
-        if not self._held:
-            asyncio.get_running_loop().call_later(may_wait_s, self._release)
+        loop = asyncio.get_running_loop()
+        if (due_at := loop.time() + may_wait_s) < self._release_at:
+            if self._timer:
+                self._timer.cancel()
+            self._timer, self._release_at = loop.call_at(due_at, self._release), due_at
         self._held.append(_Packet(records, on_saved))
 
     async def run(self) -> NoReturn:
@@ -63,7 +69,7 @@ class OutcomeSaver:
 
     def _release(self) -> None:
         self._make_due(self._held)
-        self._held = []
+        self._held, self._release_at = [], math.inf
 
     def _make_due(self, packets: list[_Packet]) -> None:
         for packet in packets:

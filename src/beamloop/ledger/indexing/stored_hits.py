@@ -7,7 +7,7 @@ comes late is in the ring when it is next asked for. Backfill goes in order, so 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from itertools import chain, groupby
@@ -16,7 +16,7 @@ from operator import itemgetter
 import numpy as np
 
 from beamloop.errors import BeamloopError
-from beamloop.ledger.counting.batch_group import BatchGroup
+from beamloop.ledger.counting.batch_group import BatchGroup, joined
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import EpochJoin
 from beamloop.ledger.counting.kernels import Places
@@ -185,9 +185,5 @@ def parcels_of(found: list[Tables]) -> Iterator[BatchGroup]:
     steps = (np.cumsum([len(tables.peaks) for tables in found]) // PEAKS_AT_ONCE).tolist()
     for _, group in groupby(zip(steps, found, strict=True), itemgetter(0)):
         batches, n_rows, rows, peaks = zip(*(tables for _, tables in group), strict=True)
-        records = Records(Kind.FRAMES, 0, _joined(rows), _joined(peaks))
+        records = Records(Kind.FRAMES, 0, joined(rows), joined(peaks))
         yield BatchGroup.joined(records, list(chain(*batches)), list(chain(*n_rows)))
-
-
-def _joined(tables: Sequence[Table]) -> Table:
-    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)

@@ -23,7 +23,7 @@ DOWN_AFTER_S = 1.0
 FULL_PAUSE_S = 0.02
 # Waking up costs more than folding, so the more nodes there are, the longer each waits between two deliveries.
 # Rows wait for the watermark for about as long in any case.
-NODES_AND_PAUSES_S = (0, 8, 16, 32, 64), (0.0, 0.008, 0.03, 0.05, 0.1)
+NODES_AND_PAUSES_S = (0, 3, 8, 16, 32, 64), (0.0, 0.003, 0.025, 0.03, 0.05, 0.1)
 
 
 class LogFollower:

@@ -43,8 +43,7 @@ def order_keys(run: int, first_frame: int, entries: Table) -> Integers:
     """The keys by which a slice's candidates are sampled, lowest first."""
     keys = sample_keys(run, first_frame, len(entries))
     for row in range(len(entries)):
-        if entries[row]["marks"] & _HIT:
-            keys[row] //= HITS_DENSER
+        keys[row] = keys[row] // HITS_DENSER if entries[row]["marks"] & _HIT else keys[row]
     return keys
 
 
@@ -67,6 +66,6 @@ def next_rows(entries: Table, keys: Integers, tickets: Integers, front: int, cou
 def highest_answered(entries: Table, keys: Integers) -> int:
     highest = NO_KEY
     for row in range(len(entries)):
-        if are_candidates(entries[row]) and entries[row]["status"] != 0:
-            highest = max(highest, keys[row])
+        is_answered = are_candidates(entries[row]) & (entries[row]["status"] != 0)
+        highest = max(highest, (keys[row] + 1) * is_answered - 1)  # A branch would be a coin toss.
     return highest

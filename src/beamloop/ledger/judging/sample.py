@@ -11,7 +11,7 @@ Frames that screening took for salt or ice count as hits in all of this, and are
 """
 
 from collections.abc import Iterable, Mapping
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 import numpy as np
@@ -30,10 +30,10 @@ from beamloop.ledger.judging.hash_order import (
     sample_keys,
 )
 from beamloop.ledger.judging.long_epochs import KeptSlices
-from beamloop.model.entries import ENTRY, Fact, Mark
+from beamloop.model.entries import ENTRY, SLICE, Fact, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
-from beamloop.science.compile.jit import kernel
+from beamloop.science.compile.jit import kernel, step
 from beamloop.verdicts.counts.outcomes import GIVEN_UP, SCREENED, SENT
 from beamloop.verdicts.counts.tag_tally import count_tag
 from beamloop.verdicts.counts.tally import GIVING_UP, TALLY, count_slice, resolution_code, with_screened
@@ -231,7 +231,9 @@ class Sample:
             if (entries := self.epoch_entries.entries(index)) is not None:
                 self._pending[index] = _note_answers(self._sent, self._front, entries, self._tickets[index])
         self._advance_front()
-        touched, slices = np.array(sorted(self._stale), np.int64), self.epoch_entries.slices
+        if not self._stale:
+            return
+        touched = np.array(sorted(self._stale), np.int64)
         if self.kept.dropped:
             with_tickets = self._stale & self._tickets.keys()
             self._stale = {*touched[self.kept.rows_of(touched) >= 0].tolist(), *with_tickets}
@@ -239,10 +241,9 @@ class Sample:
             if (entries := self.epoch_entries.entries(index)) is not None:
                 self._count(index, entries)
                 self._stale.remove(index)
-        self._waiting[touched] = _unanswered(slices.take(touched)) - self._pending[touched]
-        self._first_waiting = min([self._first_waiting, *touched[:1].tolist()])
-        self._has_passed[touched] = _lack_hits(slices.take(touched)) & (self._waiting[touched] > 0)
-        self._first_with_passed = min([self._first_with_passed, *touched[:1].tolist()])
+        _count_waiting(self.epoch_entries.slices, touched, self._pending, self._waiting, self._has_passed)
+        self._first_waiting = min(self._first_waiting, touched.item(0))
+        self._first_with_passed = min(self._first_with_passed, touched.item(0))
 
     def take(self, index: int, count: int, *, to_last_hit: bool = False) -> list[int]:
         """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk.
@@ -268,7 +269,8 @@ class Sample:
         self._pending[index] += len(rows)
         self._waiting[index] -= len(rows)
         self._has_passed[index] &= self._waiting[index] > 0
-        return [first_frame + row for row in rows.tolist()]
+        frames: list[int] = (rows + first_frame).tolist()
+        return frames
 
     def take_inherited(self, room: int) -> list[int]:
         """Hits that were lost with another ledger. They widen the intervals until they are answered."""
@@ -277,7 +279,7 @@ class Sample:
             if len(frames) >= room:
                 break
             row = self.kept.row_of(index)
-            if row >= 0 and (count := self._unanswered_in(row) - int(self._pending[index])) > 0:
+            if row >= 0 and (count := _unanswered_in(self._tallies, row) - int(self._pending[index])) > 0:
                 frames += self.take(index, min(count, room - len(frames)))
             else:
                 self._holes.remove(index)
@@ -335,19 +337,21 @@ class Sample:
             table[: len(rows)], table[len(rows) : len(staying)] = rows, 0
 
     def _advance_front(self) -> None:
+        if not self._n_sent or (self._n_sent <= MAX_SENT and not self._sent[0]["status"]):
+            return
         unanswered = np.flatnonzero(self.sent["status"] == 0)
         most = max(MAX_SENT, 2 * len(unanswered))
-        step = max(int(unanswered[0]) if len(unanswered) else self._n_sent, self._n_sent - most)
-        if step:
-            self._stale.update(self._sent["slice"][:step].tolist())
-            passed = self._sent["slice"][unanswered[unanswered < step]]
+        moved = max(int(unanswered[0]) if len(unanswered) else self._n_sent, self._n_sent - most)
+        if moved:
+            self._stale.update(self._sent["slice"][:moved].tolist())
+            passed = self._sent["slice"][unanswered[unanswered < moved]]
             np.subtract.at(self._pending, passed, 1)
             for index in set(passed.tolist()):
-                self._inherit_up_to(index, self._front + step)
+                self._inherit_up_to(index, self._front + moved)
             words = self._sent.view(np.int64)  # A structured array is copied field by field.
-            words[: self._n_sent - step] = words[step : self._n_sent]
-            self._front += step
-            self._n_sent -= step
+            words[: self._n_sent - moved] = words[moved : self._n_sent]
+            self._front += moved
+            self._n_sent -= moved
 
     def _inherit_up_to(self, index: int, front: int) -> None:
         """The slow hits that the front leaves behind must widen the intervals, and not drop out of them."""
@@ -357,27 +361,18 @@ class Sample:
         inherited[0] = max(inherited[0], highest)
 
     def _count(self, index: int, entries: Table) -> None:
-        first_frame = self.epoch_entries.first_frame_of(index)
-        keys = order_keys(self.epoch_entries.epoch.run, first_frame, entries)
-        highest = highest_answered(entries, keys)
-        taken, inherited = (reach := self._reach_of(index)).item()
-        if highest > taken:
-            reach[0] = inherited = highest
-        tickets = self._tickets.get(index, _NO_TICKETS)
-        tallied, any_held = _tallied(entries, keys, inherited, tickets, self._front, self._sent)
+        run, first_frame = self.epoch_entries.epoch.run, self.epoch_entries.first_frame_of(index)
+        reach, tickets = self._reach_of(index), self._tickets.get(index, _NO_TICKETS)
+        tallied, any_held = _tallied(entries, run, first_frame, reach, tickets, self._front, self._sent)
         if (row := self.kept.row_of(index)) >= 0:
             self._tally(row, first_frame, entries, tallied)
         if not any_held:
             self._tickets.pop(index, None)
             self._keys.pop(index, None)
-        if row >= 0 and self._unanswered_in(row):
+        if row >= 0 and _unanswered_in(self._tallies, row):
             self._holes.add(index)
         else:
             self._holes.discard(index)
-
-    def _unanswered_in(self, row: int) -> int:
-        tally = self._tallies[row]
-        return int(tally["unanswered"] + tally["screened"]["unanswered"])
 
     def _tally(self, row: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
         if (
@@ -402,7 +397,9 @@ def compile_kernels() -> Table:
     _note_answers(sent, 1, entries, tickets)
     highest_answered(entries, keys)
     sample_keys(0, 0, 1)
-    count_slice(tallies, 0, 0, entries, _tallied(entries, keys, NO_KEY, tickets, 1, sent)[0])
+    count_slice(tallies, 0, 0, entries, _tallied(entries, 0, 0, np.zeros(1, _REACH), tickets, 1, sent)[0])
+    _unanswered_in(tallies, 0)
+    _count_waiting(np.zeros(1, SLICE), tickets[:0], *np.zeros((2, 1), np.int32), np.zeros(1, np.bool_))
     count_tag(tallies.copy(), 0, 0, entries, np.ones(2, np.bool_), 0, tallies)
     return tallies
 
@@ -412,13 +409,29 @@ def pending_hits(sent: Table) -> int:
     return int(np.count_nonzero((sent["status"] == 0) & (sent["usable"] < SCREENED)))
 
 
-def _unanswered(slices: Table) -> Table:
-    return np.asarray(candidates_in(slices) - answered_in(slices))
+@step()
+def _unanswered(slices: Any) -> Any:
+    return candidates_in(slices) - answered_in(slices)
 
 
-def _lack_hits(slices: Table) -> Table:
+@step()
+def _lack_hits(slices: Any) -> Any:
     """Whether each has a hit that screening has passed, and that has no outcome."""
-    return np.asarray(slices["hits"] - slices["recovered"] > slices["refined"] - slices["recovered_refined"])
+    return slices["hits"] - slices["recovered"] > slices["refined"] - slices["recovered_refined"]
+
+
+@kernel(nogil=False)
+def _count_waiting(
+    slices: Table, indices: Integers, pending: Counts, waiting: Counts, has_passed: Table
+) -> None:
+    for index in indices:
+        waiting[index] = _unanswered(slices[index]) - pending[index]
+        has_passed[index] = _lack_hits(slices[index]) and waiting[index] > 0
+
+
+@kernel(nogil=False)
+def _unanswered_in(tallies: Table, row: int) -> int:
+    return int(tallies[row]["unanswered"] + tallies[row]["screened"]["unanswered"])
 
 
 def _at_least(array: Table, size: int) -> Table:
@@ -475,9 +488,14 @@ def _note_answers(sent: Table, front: int, entries: Table, tickets: Integers) ->
 
 @kernel()
 def _tallied(
-    entries: Table, keys: Integers, inherited: int, tickets: Integers, front: int, sent: Table
+    entries: Table, run: int, first_frame: int, reach: Table, tickets: Integers, front: int, sent: Table
 ) -> tuple[npt.NDArray[np.bool_], bool]:
     """Each sampled hit counts either in the tally or in `sent`. Also returns whether any ticket is still in `sent`."""
+    keys = order_keys(run, first_frame, entries)
+    highest = highest_answered(entries, keys)
+    if highest > reach[0]["taken"]:
+        reach[0]["taken"] = reach[0]["inherited"] = highest
+    inherited = reach[0]["inherited"]
     tallied, any_held = np.zeros(len(entries), np.bool_), False
     for row in range(len(entries)):
         held = row < len(tickets) and tickets[row] >= front
