@@ -65,9 +65,12 @@ class _HutchIndexer:
         """There is nothing to load."""
 
     async def index(self, hit):
-        self._free_at = max(self._free_at, time.monotonic()) + HUTCH_HIT_S
+        return (await self.index_all([hit]))[0]
+
+    async def index_all(self, hits):
+        self._free_at = max(self._free_at, time.monotonic()) + HUTCH_HIT_S * len(hits)
         await asyncio.sleep(self._free_at - time.monotonic())
-        return self._truth.crystals(hit.frame)
+        return [self._truth.crystals(hit.frame) for hit in hits]
 
 
 def serve_ledger(cluster_file, truth, steps_file):

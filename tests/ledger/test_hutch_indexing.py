@@ -146,13 +146,46 @@ def test_an_indexer_that_cannot_start_raises_an_alarm_and_leaves_yield_to_the_ce
     hutch.run(story)
 
 
+def test_a_round_is_one_request_and_a_crash_costs_only_the_hit_that_caused_it():
+    class InRounds(Engine):
+        rounds = 0
+
+        async def index(self, hit):
+            if hit.frame >= self.worse_from and hit.frame % 7 == 0:
+                crashed.add(hit.frame)
+                raise IndexerCrashed("It died.")
+            return await super().index(hit)
+
+        async def index_all(self, hits):
+            self.rounds += 1
+            return [await self.index(hit) for hit in hits]
+
+    hutch, crashed = without_centre(engine := InRounds(), ledgers=1), set()
+
+    async def story():
+        await asyncio.sleep(4)
+        assert hutch.seen.current.hutch.hits_sampled > 2 * engine.rounds > 0
+        hutch.change()
+        engine.worse_from = hutch.epochs[-1].first_frame
+        await asyncio.sleep(4)
+        assert hutch.seen.current.hutch.hits_sampled > 4 * len(crashed) > 0
+
+    hutch.run(story)
+
+
 @pytest.mark.system
 def test_the_child_indexes_with_the_cell_of_the_hit():
     hkl = np.random.default_rng(0).integers(-9, 9, (40, 3))
 
     async def index():
         async with builtin_in_a_child(Hutch().cluster) as engine:
-            return await engine.index(Hit(1, 0, CELL, (hkl / [79.1, 79.1, 38.0]).astype(np.float32)))
+            hit = Hit(1, 0, CELL, (hkl / [79.1, 79.1, 38.0]).astype(np.float32))
+            alone, together = (
+                await engine.index(hit),
+                await engine.index_all([hit._replace(q=hit.q[:2]), hit]),
+            )
+            assert [it.tobytes() for it in together] == [b"", alone.tobytes()]
+            return alone
 
     [crystal] = uvloop.run(index())
     assert np.sort(np.linalg.norm(crystal["basis"], axis=1)) == pytest.approx([38.0, 79.1, 79.1], rel=0.01)

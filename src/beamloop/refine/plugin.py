@@ -13,6 +13,7 @@ from functools import partial
 from importlib.metadata import entry_points
 from typing import TypeAlias
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
@@ -35,6 +36,7 @@ _MOST_VOLUMES = 10.0
 class Frame(IntEnum):
     CELL = 0  # The text of a cell file. The reply is empty.
     PEAKS = 1  # float32 vectors. The reply holds CRYSTALs.
+    MANY_PEAKS = 2  # A MessagePack list of such requests. The reply is a list of their replies.
 
 
 def load_plugin(name: str) -> Plugin:
@@ -68,6 +70,10 @@ def describe(q: Matrix, bases: Iterable[npt.ArrayLike], cell: Cell) -> Table:
 def _answer(
     name: str, options: Sequence[str], requests: Iterator[Request], reply: Callable[[bytes], None]
 ) -> None:
+    def crystals_in(peaks: bytes) -> bytes:
+        q = np.frombuffer(peaks, "<f4").reshape(-1, 3).astype(np.float64)
+        return describe(q, find_bases(q), cell).tobytes()
+
     with ExitStack() as stack:
         for kind, content in requests:
             if kind == Frame.CELL:
@@ -75,9 +81,10 @@ def _answer(
                 cell = parse_cell(content.decode())
                 find_bases = stack.enter_context(load_plugin(name)(cell, options))
                 reply(b"")
+            elif kind == Frame.PEAKS:
+                reply(crystals_in(content))
             else:
-                q = np.frombuffer(content, "<f4").reshape(-1, 3).astype(np.float64)
-                reply(describe(q, find_bases(q), cell).tobytes())
+                reply(msgspec.msgpack.encode([*map(crystals_in, msgspec.msgpack.decode(content))]))
 
 
 if __name__ == "__main__":

@@ -10,8 +10,9 @@ import asyncio
 import logging
 import os
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+import msgspec
 import numpy as np
 
 from beamloop.config.cluster import Cluster
@@ -64,14 +65,25 @@ class PluginEngine:
 
     async def index(self, hit: Hit, limit_s: Callable[[], float] | None = None) -> Table:
         """Raises `TimeoutError` once a child has spent that long on the hit, by default `timeout_s`."""
-        child = await self._child_for(hit.cell)
+        return np.frombuffer(await self._ask(hit.cell, Frame.PEAKS, hit.q.tobytes(), limit_s), CRYSTAL)
+
+    async def index_all(self, hits: Sequence[Hit]) -> list[Table]:
+        """One child takes these hits of one cell in turn, and has `timeout_s` for them all."""
+        request = msgspec.msgpack.encode([hit.q.tobytes() for hit in hits])
+        replies = msgspec.msgpack.decode(await self._ask(hits[0].cell, Frame.MANY_PEAKS, request, None))
+        return [np.frombuffer(it, CRYSTAL) for it in replies]
+
+    async def _ask(
+        self, cell: str, kind: Frame, request: bytes, limit_s: Callable[[], float] | None
+    ) -> bytes:
+        child = await self._child_for(cell)
         try:
             async with within(limit_s or (lambda: self._config.timeout_s)):
-                crystals = np.frombuffer(await child.ask(Frame.PEAKS, hit.q.tobytes()), CRYSTAL)
+                reply = await child.ask(kind, request)
             self._idle.append(child)
         finally:
             self._changed.set()
-        return crystals
+        return reply
 
     async def close(self) -> None:
         """Wait for the children to end. They also do if the worker is killed."""

@@ -144,7 +144,7 @@ def second_form_share(page: Table) -> float:
         for place in range(len(counts)):
             for other in range(max(place - reach, 0), min(place + reach + 1, len(counts))):
                 smooth[place] += counts[other] * _SMOOTHING[other - place + reach]
-        top = smooth.argmax()
+        top = int(smooth.argmax())
         for way, end in ((1, len(counts)), (-1, -1)):
             dip = top
             for place in range(top, end, way):

@@ -1,11 +1,11 @@
-"""Indexes the hutch's sample, one hit at a time. Every ledger does, so a standby has its own when it takes over."""
+"""Indexes the hutch's sample, in one process. Every ledger does, so a standby has its own when it takes over."""
 
 import asyncio
 import logging
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
-from typing import NoReturn
+from typing import NoReturn, Protocol, runtime_checkable
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from beamloop.errors import BeamloopError, InputError
 from beamloop.ledger.indexing.dispatch import HitSource
 from beamloop.ledger.judging.hutch_review import HutchReview
 from beamloop.ledger.judging.hutch_sample import FIRST_HITS
+from beamloop.model.records import Table
 from beamloop.net.host import Host
 from beamloop.refine.engine import Engine, IndexerCrashed
 from beamloop.refine.plugin_engine import PluginEngine
@@ -30,6 +31,13 @@ HUNG_AFTER_S = 2.0
 RESTART_AFTER_S = 5.0
 
 OpenEngine = Callable[[], AbstractAsyncContextManager[Engine]]
+
+
+@runtime_checkable
+class TakesRounds(Protocol):
+    """An engine that takes many hits at once. Otherwise each hit waits for a turn of the ledger's busy loop."""
+
+    async def index_all(self, hits: Sequence[Hit]) -> list[Table]: ...
 
 
 @asynccontextmanager
@@ -96,7 +104,7 @@ class HutchIndexing:
                 # Noted together, so that the quick outcomes are not counted before the slow ones.
                 async with self._turn:
                     began = self._host.now()
-                    resolutions_a = [await _resolution_a(engine, hit) for hit in hits]
+                    resolutions_a = await _resolutions_a(engine, hits)
                 if hits:
                     frames = [hit.frame for hit in hits]
                     self._review.note(chosen[0], frames, resolutions_a, hits[0].indexing.version)
@@ -116,6 +124,14 @@ class HutchIndexing:
         return []
 
 
+async def _resolutions_a(engine: Engine, hits: Sequence[Hit]) -> list[float | None]:
+    """After a round that has failed, the hits are tried singly, so that only the culprit goes without an answer."""
+    if len(hits) > 1 and isinstance(engine, TakesRounds):
+        with suppress(IndexerCrashed, TimeoutError):
+            return [*map(_of_first_crystal, await engine.index_all(hits))]
+    return [await _resolution_a(engine, hit) for hit in hits]
+
+
 async def _resolution_a(engine: Engine, hit: Hit) -> float | None:
     """NaN if it was not indexed, and None if the indexer gave no answer."""
     try:
@@ -123,4 +139,8 @@ async def _resolution_a(engine: Engine, hit: Hit) -> float | None:
     except (IndexerCrashed, TimeoutError) as error:
         log.warning("run %d, frame %d: the hutch's indexer failed: %r", hit.run, hit.frame, error)
         return None
+    return _of_first_crystal(crystals)
+
+
+def _of_first_crystal(crystals: Table) -> float:
     return float(crystals["resolution_a"][0]) if len(crystals) else math.nan

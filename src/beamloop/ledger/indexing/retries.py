@@ -6,6 +6,7 @@ busy centre, too, finds out when the trouble is over, a few go first. Each that 
 """
 
 import heapq
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Container
 
@@ -16,6 +17,7 @@ from beamloop.refine.protocol import Priority
 RETRY_S = 0.25  # Before a hit that could not be done is tried again, and longer when there are many such.
 RETRIES_HZ = 2000
 PROBES_HZ = 0.5
+JOINED_FOR_S = 0.1
 
 
 class Retries:
@@ -26,6 +28,8 @@ class Retries:
         self._stuck: deque[Order] = deque()
         # A heap by time, which also says how often they could not be done. Those still pending then are sent again.
         self._later: list[tuple[float, Order, int]] = []
+        self._joining: dict[tuple[int, Priority], Order] = {}  # The newest orders in it that await outcomes.
+        self._joining_until = -math.inf
         self._undone: defaultdict[int, Counter[int]] = defaultdict(Counter)  # How often, by epoch and frame.
         self._stuck_hits: Counter[int] = Counter()  # By epoch, wherever they are now.
         self._probes, self._probed_at = 0.0, 0.0
@@ -41,7 +45,13 @@ class Retries:
         self._again += orders
 
     def expect_outcomes(self, order: Order, by: float) -> None:
-        heapq.heappush(self._later, (by, order, 0))
+        """Orders that are due together are joined. The garbage collector would otherwise walk tens of thousands."""
+        if by > self._joining_until:
+            self._joining, self._joining_until = {}, by + JOINED_FOR_S
+        if (key := (order.epoch, order.priority)) not in self._joining:
+            self._joining[key] = joined = order._replace(frames=[])
+            heapq.heappush(self._later, (self._joining_until, joined, 0))
+        self._joining[key].frames.extend(order.frames)
 
     def note_done(self, order: Order) -> None:
         self._probes += 2 * self._forget(order.epoch, order.frames)

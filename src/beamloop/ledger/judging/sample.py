@@ -399,7 +399,8 @@ def compile_kernels() -> Table:
     sample_keys(0, 0, 1)
     count_slice(tallies, 0, 0, entries, _tallied(entries, 0, 0, np.zeros(1, _REACH), tickets, 1, sent)[0])
     _unanswered_in(tallies, 0)
-    _count_waiting(np.zeros(1, SLICE), tickets[:0], *np.zeros((2, 1), np.int32), np.zeros(1, np.bool_))
+    counts = np.zeros(1, np.int32)
+    _count_waiting(np.zeros(1, SLICE), tickets[:0], counts, counts, np.zeros(1, np.bool_))
     count_tag(tallies.copy(), 0, 0, entries, np.ones(2, np.bool_), 0, tallies)
     return tallies
 
