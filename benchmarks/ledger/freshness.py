@@ -13,6 +13,7 @@ Every count, every verdict and every stated age is checked against the truth. A 
 import argparse
 import asyncio
 import importlib
+import itertools
 import multiprocessing
 import os
 import random
@@ -36,10 +37,13 @@ from beamloop.control.store import open_store
 from beamloop.deploy.process import run_process
 from beamloop.errors import Unreachable
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import Reason
 from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.access import host_in
-from beamloop.net.calls import keep_trying, session
-from beamloop.refine.protocol import CREDIT_EVERY_S, OfferSlots, Work, WorkCredit, WorkDone
+from beamloop.net.calls import keep_trying
+from beamloop.refine.intake import Intake
+from beamloop.refine.job_queue import JobQueue
+from beamloop.refine.protocol import Answer, WorkCredit
 from benchmarks.ledger.ledger_load import BLOCK_FRAMES, draw_lanes
 from benchmarks.ledger.ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, until
 from benchmarks.ledger.live_logs import serve_live_logs
@@ -47,7 +51,7 @@ from benchmarks.ledger.made_up_agent import patiently
 from benchmarks.ledger.timed_ledger import family_of, ration, read_steps, serve_ledger
 
 KNOB, MOVE_EVERY_S, TRANSITION_S = "jet_um", 2.0, 0.2
-BROKERS, SLOTS, ANSWER_EVERY_S = 4, 400 * 64, 0.01
+BROKERS, SLOTS, TICK_S = 4, 400 * 64, 0.005
 INDEXED_S, FAILED_S, SLOWEST_S = 2.0, 4.0, 6.0  # What a hit costs at the centre.
 UNJUDGED_S = 2.0  # At the start.
 
@@ -62,13 +66,14 @@ class Staircase(Truth):
         self.shares = options.hits * np.resize([4 / 3, 2 / 3], options.moves + 2)
         self.shares[0] = options.hits
         self._crystals = self.outcomes(np.arange(20_000)).details
+        self.are_indexed = self.draw(np.arange(self.moves[-1])) < 0.7
 
     def share_at(self, frames):
         return self.shares[np.searchsorted(self.moves, frames, "right")]
 
     def crystals(self, frame):
         first = frame % len(self._crystals)
-        return self._crystals[first : first + int(self.draw([frame])[0] < 0.7)]
+        return self._crystals[first : first + int(self.are_indexed[frame])]
 
     def epochs(self):
         """All of them, of which the last is open and stays empty."""
@@ -105,44 +110,49 @@ async def stand_in_agent(cluster, truth, began):
             await asyncio.sleep(BEAT_S)
 
 
-async def stand_in_broker(cluster, truth, number):
-    """Its hits take widely different times, so each answer touches many seconds of frames."""
-    due, draws, slots = defaultdict(list), np.random.default_rng([truth.seed, number]), SLOTS // BROKERS
+class StandInBroker:
+    """It has a real broker's `Intake`. Its hits take widely different times, so each answer touches many seconds."""
 
-    async def offer():
-        while True:
-            connection.send(WorkCredit(slots, 2.6, slots * 11 // 10, 1 << 26, 0.0))
-            await asyncio.sleep(CREDIT_EVERY_S)
+    def __init__(self, host, truth, number):
+        self.backlog, self.intake = JobQueue(), Intake(host, self, self._start)
+        self._truth, self._draws = truth, np.random.default_rng([truth.seed, number])
+        self._due = defaultdict(list)  # By tick.
 
-    async def answer():
-        while True:
-            await asyncio.sleep(ANSWER_EVERY_S)
-            now = time.monotonic() / ANSWER_EVERY_S
-            if frames := [frame for tick in [it for it in due if it <= now] for frame in due.pop(tick)]:
-                records = truth.outcomes(np.array(frames))
-                connection.send(WorkDone(1, [2.6] * len(frames)), records.rows, records.details)
+    def credit(self, round_trip_s, now):
+        return WorkCredit(SLOTS // BROKERS, 2.6, SLOTS // BROKERS * 11 // 10, 1 << 26, now)
 
-    host, ledger = host_in(cluster, f"broker{number}"), cluster.nodes("ledger")[0]
-    async with (
-        session(host, ledger.address, OfferSlots(host.name)) as connection,
-        asyncio.TaskGroup() as tasks,
-    ):
-        tasks.create_task(offer())
-        tasks.create_task(answer())
-        while True:
-            if isinstance(work := (await connection.receive()).message, Work):
-                costs_s = np.where(truth.draw(work.frames) < 0.7, INDEXED_S, FAILED_S)
-                costs_s = np.minimum(costs_s * draws.lognormal(-0.125, 0.5, len(costs_s)), SLOWEST_S)
-                ticks = ((time.monotonic() + costs_s) / ANSWER_EVERY_S).astype(int).tolist()
-                for tick, frame in zip(ticks, work.frames, strict=True):
-                    due[tick].append(frame)
+    def rerank(self, order):
+        self.backlog.rerank(order)
+
+    def forget(self, keys):
+        """Their answers go to nobody."""
+
+    def _start(self):
+        jobs = list(iter(self.backlog.start_next, None))
+        are_indexed = self._truth.are_indexed[[job.hit.frame for job in jobs]]
+        costs_s = np.where(are_indexed, INDEXED_S, FAILED_S) * self._draws.lognormal(-0.125, 0.5, len(jobs))
+        for job, cost_s in zip(jobs, np.minimum(costs_s, SLOWEST_S).tolist(), strict=True):
+            self._due[int((time.monotonic() + cost_s) / TICK_S)].append((job, cost_s))
+
+    async def keep_answering(self):
+        for tick in itertools.count(int(time.monotonic() / TICK_S)):
+            await asyncio.sleep((tick + 1) * TICK_S - time.monotonic())
+            for job, cost_s in self._due.pop(tick, ()):
+                crystals = self._truth.crystals(job.hit.frame)
+                reason = Reason.NONE if len(crystals) else Reason.NO_LATTICE
+                self.intake.answer(job, Answer(job.hit.frame, reason, crystals, cost_s))
+                self.backlog.finish(job.key)
 
 
 def serve_brokers(cluster, truth):
     async def serve():
-        await asyncio.gather(
-            *(keep_trying(partial(stand_in_broker, cluster, truth, n)) for n in range(BROKERS))
-        )
+        async with asyncio.TaskGroup() as tasks:
+            for number in range(BROKERS):
+                broker = StandInBroker(host_in(cluster, f"broker{number}"), truth, number)
+                tasks.create_task(
+                    keep_trying(partial(broker.intake.take_from, cluster.nodes("ledger")[0].address))
+                )
+                tasks.create_task(broker.keep_answering())
 
     uvloop.run(serve())
 

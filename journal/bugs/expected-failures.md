@@ -100,7 +100,7 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::the_last_frame_of_an_acquisition_is_listed_as_missing_though_its_machine_has_died` |
 | [N3010](N3010-near-misses-take-half-of-the-disk.md) | `edge/near_misses::near_misses_take_little_of_the_room_that_hits_may_need` |
 | [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | `ledger/lost_store::the_current_result_does_not_wait_for_the_history_though_the_log_has_no_copy_yet` |
-| [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | `ledger/old_epochs::a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop` |
+| [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | `ledger/old_epochs::an_old_epoch_is_not_read_from_the_disk_on_the_loop` |
 | [N3040](N3040-scales-of-a-time-series.md) | `shots/time_series_system::every_scale_is_within_five_percent` |
 | [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | `verdicts/changes_behind_dips::most_twofold_changes_behind_a_sharp_upset_are_called` |
 | [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly` |

@@ -140,3 +140,16 @@ def test_running_totals_follow_changes_in_any_block_and_a_restart(disk):
         before = RunningTotals(store, "totals", 2).before(np.arange(701))
     assert before[1:] == pytest.approx(rows.cumsum(axis=0))
     assert (before[127] == before[128]).all()  # Nothing lies between neighbours, not even a rounding error.
+
+
+def test_a_value_that_is_read_ahead_needs_no_disk_and_never_hides_a_later_one(disk, monkeypatch):
+    with closing(EpochStore(disk)) as store:
+        values = store.mapping("values", str, cached=0)
+        values.update({0: "first", 1: "old", 2: "old"})
+        asyncio.run(store.save(AtOnce()))
+        asyncio.run(values.read_ahead(AtOnce(lambda: values.update({1: "meanwhile"})), [0, 1, 2, 3]))
+        values[2] = "afterwards"
+        asyncio.run(store.save(AtOnce()))
+        assert [values[1], values[2]] == ["meanwhile", "afterwards"]
+        monkeypatch.setattr(store, "read", None)
+        assert values[0] == "first"

@@ -25,7 +25,14 @@ from beamloop.ledger.leading.publisher import Publisher
 from beamloop.ledger.publishing import result_log
 from beamloop.ledger.publishing.published import PREFIX, decode_result, epoch_of
 from beamloop.ledger.queries import old_epochs
-from beamloop.ledger.queries.messages import CompareAnswer, CompareQuery, FrameAnswer, FrameQuery
+from beamloop.ledger.queries.messages import (
+    CompareAnswer,
+    CompareQuery,
+    FrameAnswer,
+    FrameQuery,
+    OldResultsAnswer,
+    OldResultsQuery,
+)
 from beamloop.ledger.recovery import catch_up, checkpointer
 from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.database import Database
@@ -374,8 +381,21 @@ def test_two_viewers_who_ask_for_the_same_epochs_while_the_cache_is_full_both_ge
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Old epochs are read on the caller's thread.")
-def test_a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop(monkeypatch):
+ON_THE_LOOP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Folding and judging cannot wait for an old epoch."
+)
+
+
+@pytest.mark.parametrize(
+    "need",
+    [
+        "frame",
+        "results",
+        "copy",
+        *(pytest.param(it, marks=ON_THE_LOOP) for it in ("comparison", "late outcome")),
+    ],
+)
+def test_an_old_epoch_is_not_read_from_the_disk_on_the_loop(monkeypatch, need):
     hutch, on_the_loop, read = Hutch(ledgers=1), [], Database.read
 
     def noting(database, table, key):
@@ -389,7 +409,17 @@ def test_a_question_about_an_old_epoch_does_not_read_the_disk_on_the_loop(monkey
         hutch.world.start("ledger0")
         await asyncio.sleep(3)
         monkeypatch.setattr(Database, "read", noting)
-        await hutch.ask(FrameQuery(1, 17), FrameAnswer)
+        if need == "frame":
+            await hutch.ask(FrameQuery(1, 17), FrameAnswer)
+        elif need == "comparison":
+            await hutch.ask(CompareQuery(2, 0), CompareAnswer)
+        elif need == "results":
+            await hutch.ask(OldResultsQuery([0, 1, 2]), OldResultsAnswer)
+        elif need == "copy":
+            await asyncio.sleep(result_saver.COPY_EVERY_S)
+        else:
+            await hutch.log.save(outcome_records([17]))
+            await asyncio.sleep(1)
         assert not on_the_loop
 
     hutch.run(story)

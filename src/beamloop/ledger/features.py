@@ -54,7 +54,7 @@ class Features:
         )
         live = LiveFrames(host, cluster, ledger_state, self.glimpses.last_second)
         ledger_state.listeners += [self.glimpses.note, live.note]
-        QueryServer(ledger_state, edge_log, active, lacks_frames_of).register(viewers, trials)
+        QueryServer(host, ledger_state, edge_log, active, lacks_frames_of).register(viewers, trials)
         answer_on_old_epochs(host, viewers, ledger_state, active)
         self.glimpses.register(viewers)
         live.register(viewers)

@@ -3,6 +3,7 @@
 `fold` never awaits, so whoever reads the epochs, or copies them, finds entries, slices and review in agreement.
 """
 
+import asyncio
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -14,7 +15,7 @@ from beamloop.control.epoch_pages import ChangedEpochs
 from beamloop.control.instrument import AGENT_WAIT_S
 from beamloop.ledger.counting.capture_clock import CaptureClock, Place
 from beamloop.ledger.counting.epoch_entries import EpochEntries
-from beamloop.ledger.counting.epoch_join import BACKLOG_EPOCHS_A_FOLD, Changes, EpochJoin
+from beamloop.ledger.counting.epoch_join import BACKLOG_EPOCHS_A_FOLD, OLDER_PAGES_A_FOLD, Changes, EpochJoin
 from beamloop.ledger.counting.frame_classifier import FrameClassifier
 from beamloop.ledger.counting.lane_watch import LaneWatch
 from beamloop.ledger.ingest.copy_places import CopyPlaces
@@ -82,6 +83,7 @@ class LedgerState:
         self.on_fold: Callable[[], None] | None = None
         self.folded_at = host.now()
         self.fold_took_s = 0.0
+        self.has_more = asyncio.Event()  # Set while the last fold has left rows for the next.
         self.batches_taken = 0
         self.folds_briefly = False  # It publishes, or must be able to take over at once.
         self._host = host
@@ -119,18 +121,18 @@ class LedgerState:
         unchanged = set(old)
         yield from (epochs[number] for number in numbers if number not in unchanged)
 
-    def fold(self) -> None:
+    def fold(self, older_pages: int = OLDER_PAGES_A_FOLD) -> None:
         """A fold that has failed may have done half of its work. So every later one fails too, whoever caught it."""
         self.join.store.require_sound()
         if self._fault:
             raise self._fault
         try:
-            self._fold()
+            self._fold(older_pages)
         except Exception as error:
             self._fault = error
             raise
 
-    def _fold(self) -> None:
+    def _fold(self, older_pages: int) -> None:
         self.folded_at = self._host.now()
         if self.on_fold:
             self.on_fold()
@@ -140,10 +142,11 @@ class LedgerState:
         if self.following.caught_up():
             self.join.expire(self.join.expired)
         ration = BACKLOG_EPOCHS_A_FOLD if self.folded_at >= self._backlog_due_at else 0
-        changes = self.judge.note(self.join.fold(ration if self.folds_briefly else None))
+        changes = self.judge.note(self.join.fold(ration if self.folds_briefly else None, older_pages))
         self.fold_took_s = self._host.now() - self.folded_at
         if self.join.backlog_taken:  # On a slow machine too, a backlog gets at most a third of the time.
             self._backlog_due_at = self.folded_at + 3 * self.fold_took_s
+        (self.has_more.set if self.join.has_more else self.has_more.clear)()
         self.unsaved.update(changes)
         for number in changes:
             self.join.entries_by_epoch.make_recent(number)

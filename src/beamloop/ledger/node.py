@@ -276,17 +276,21 @@ class Ledger:
         return await self._rivals.is_cut_off(holder) or await self._tenure.watch.is_failing(holder)
 
     async def _keep_folding(self) -> NoReturn:
-        """Each commit folds too, so this only fills the gaps."""
+        """Each commit folds too, so this only fills the gaps, and takes what a fold has left for the next."""
         ledger_state = self._ledger_state
         while True:
             affordable_s = min(ledger_state.fold_took_s / FOLDING_SHARE, LONGEST_FOLD_EVERY_S)
             every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s, affordable_s)
-            if ledger_state.join.has_more:
-                every_s = 2 * ledger_state.fold_took_s
-            if (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
+            if ledger_state.has_more.is_set():
+                await asyncio.sleep(min(ledger_state.fold_took_s, FOLD_EVERY_S))
                 ledger_state.fold()
-                wait_s = ledger_state.fold_took_s if ledger_state.join.has_more else every_s
-            await asyncio.sleep(wait_s)
+            elif (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
+                ledger_state.fold()
+                await asyncio.sleep(0)
+            else:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(wait_s):
+                        await ledger_state.has_more.wait()
 
     async def _keep_hearing_published(self) -> None:
         async with aclosing(self._store.watch(published.PREFIX, PROGRESS_KEY, MOVES_KEY)) as updates:

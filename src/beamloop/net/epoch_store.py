@@ -4,9 +4,10 @@ A mapping keeps its values in an SQLite file, behind a cache of fixed size. Sets
 and stay in memory. `EpochStore.save` commits all containers as they were at one instant.
 
 A value that is not in the cache is read on the caller's thread, in about 30 microseconds from the system's cache.
-Old epochs are read so, and the saved results of recent ones. A disk that hangs then holds up the whole process.
+A disk that hangs then holds up the whole process, so a caller that can wait should first `read_ahead`.
 """
 
+import asyncio
 import operator
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping, MutableMapping, MutableSet, Sequence
@@ -28,6 +29,8 @@ FILE_NAME = "epochs.sqlite"
 CACHED_VALUES = 600  # Of each mapping. When full, the one that was used longest ago goes.
 CHUNK_BYTES = 64 << 10  # A set or a column is saved in such chunks, and only those that have changed.
 BLOCK_ROWS, CACHED_BLOCKS = 128, 96  # Of a paged column.
+READ_AHEAD_VALUES = 256  # Of each mapping. When full, the one that was read first goes.
+_LOOK_EVERY_S = 0.01
 _HEADER = "header", 0
 
 
@@ -125,6 +128,7 @@ class StoredMapping(MutableMapping[int, T]):
         self._store, self._name, self._cached = store, name, cached
         self._decoder = msgspec.msgpack.Decoder(kind)
         self._cache = OrderedDict[int, T]()
+        self._ahead: dict[int, bytes | None] = {}  # Rows that were read ahead, or None while they are.
 
     def __contains__(self, number: object) -> bool:
         return number in self.numbers
@@ -144,7 +148,9 @@ class StoredMapping(MutableMapping[int, T]):
         if number not in self.numbers:
             raise KeyError(number)
         try:
-            value: T = self._decoder.decode(self._store.read(self._name, int(number)))
+            value: T = self._decoder.decode(
+                self._ahead.pop(number, None) or self._store.read(self._name, int(number))
+            )
         except msgspec.DecodeError as error:
             raise CheckpointDamaged(f"{self._name!r} was written by another release: {error}") from None
         self._remember(number, value)
@@ -153,12 +159,26 @@ class StoredMapping(MutableMapping[int, T]):
     def __setitem__(self, number: int, value: T) -> None:
         self.numbers.add(number)
         self._cache.pop(number, None)
+        self._ahead.pop(number, None)
         self.unsaved[int(number)] = value
 
     def __delitem__(self, number: int) -> None:
         self.numbers.remove(number)
         self._cache.pop(number, None)
+        self._ahead.pop(number, None)
         self.unsaved.pop(number, None)
+
+    async def read_ahead(self, host: Host, numbers: Sequence[int]) -> None:
+        """Read these values on another thread, so that asking for them next does not wait for the disk."""
+        stored = (n for n in numbers if n in self.numbers and not self._ahead.get(n))
+        if wanted := [n for n in stored if n not in self.unsaved and n not in self._cache]:
+            async with self._store.turn_to_read:
+                self._ahead |= dict.fromkeys(n for n in wanted if n not in self.unsaved and n in self.numbers)
+                rows = await self._store.read_aside(host, self._name, [n for n in wanted if n in self._ahead])
+                self._ahead |= {
+                    n: row for n, row in rows.items() if n in self._ahead
+                }  # Unless assigned since.
+                self._ahead = dict(list(self._ahead.items())[-READ_AHEAD_VALUES:])
 
     def note_saved(self, values: Mapping[int, T]) -> None:
         for number, value in values.items():
@@ -246,6 +266,8 @@ class EpochStore:
     def __init__(self, disk: Disk | None = None, meaning: str = "") -> None:
         """`meaning` stands for all that the contents depend on. A file that was made under another is of no use."""
         self.meaning = meaning
+        self.turn_to_read = asyncio.Lock()
+        self._is_reading_aside = False
         self._database = None if disk is None else Database(disk, FILE_NAME)
         self._memories: dict[str, _Bytes] = {}
         self._mappings: dict[str, StoredMapping[Any]] = {}
@@ -290,6 +312,25 @@ class EpochStore:
     def read(self, table: str, key: int) -> bytes:
         """One of the `rows` that `save` was given."""
         return self.database.read(table, key)
+
+    async def read_ahead(self, host: Host, numbers: Sequence[int]) -> None:
+        """As `StoredMapping.read_ahead`, for all that is stored of these epochs."""
+        for mapping in list(self._mappings.values()):
+            await mapping.read_ahead(host, numbers)
+
+    async def read_aside(self, host: Host, table: str, keys: list[int]) -> dict[int, bytes]:
+        """On another thread. Only one waits for a hanging disk, however many callers have given up."""
+
+        def read() -> dict[int, bytes]:
+            self._is_reading_aside = True
+            try:
+                return {key: self.read(table, key) for key in keys}
+            finally:
+                self._is_reading_aside = False
+
+        while self._is_reading_aside:
+            await asyncio.sleep(_LOOK_EVERY_S)
+        return await host.offload(read)
 
     def open(self) -> bool:
         """Read the sets and columns, and return whether there was a file. It blocks, and may raise `Corrupt`."""

@@ -243,18 +243,18 @@ class EpochJoin:
             before = epoch_entries.captured if epoch.run < place.run else place.frame - epoch.first_frame
             yield epoch_entries, min(before, epoch_entries.captured)
 
-    def fold(self, backlog_epochs: int | None = None) -> Changes:
+    def fold(self, backlog_epochs: int | None = None, older_pages: int = OLDER_PAGES_A_FOLD) -> Changes:
         """Fold every row that need not wait.
 
         With `backlog_epochs` it is brief, unless that fills memory: it takes only so many epochs of a backlog, and only
-        a few pages besides those of the newest frames.
+        so many pages besides those of the newest frames.
         """
         is_rationed = (
             backlog_epochs is not None and self.unread is None and self.waiting_bytes < MAX_WAITING_BYTES // 4
         )
         self._backlog_end = len(self.entries_by_epoch) - NEWEST_EPOCHS if is_rationed else 0
         self._backlog_room, self.backlog_taken = backlog_epochs or 0, set()
-        self._pages_left, self.has_more = OLDER_PAGES_A_FOLD if is_rationed else sys.maxsize, False
+        self._pages_left, self.has_more = older_pages if is_rationed else sys.maxsize, False
         for parcel in map(BatchGroup.of, self._arrived.values()):
             self._parcels.append(parcel)
             if parcel.kind in FRAME_KINDS:

@@ -70,6 +70,7 @@ class PageCache:
         self._used: set[Key] = set()
         self._unsaved: dict[Key, int] = {}  # With their sizes.
         self._saving: dict[Key, int] = {}
+        self._lent: set[Key] = set()  # Their arrays belong to the save that is under way.
 
     @property
     def unsaved_bytes(self) -> int:
@@ -95,6 +96,12 @@ class PageCache:
                 return None
             self.resident[key] = np.zeros(1 if key[1] == PLOTS_PAGE else self._window_frames, type_of(key))
         self._used.add(key)
+        return self._own(key)
+
+    def _own(self, key: Key) -> Table:
+        if key in self._lent:
+            self._lent.remove(key)
+            self.resident[key] = self.resident[key].view(np.uint8).copy().view(type_of(key))
         return self.resident[key]
 
     def wrote(self, key: Key) -> None:
@@ -104,7 +111,7 @@ class PageCache:
         """From now on, this epoch's entries hold only outcomes of this indexing version."""
         self._versions[epoch] = version
         for key in [key for key in self.resident if key[0] == epoch]:
-            _supersede(key, self.resident[key], version)
+            _supersede(key, self._own(key), version)
 
     def forget(self, epoch: int) -> None:
         """Nobody holds this old epoch's entries any more. They say what is stored when they are next loaded."""
@@ -128,11 +135,12 @@ class PageCache:
             self.asked.clear()
 
     def begin_saving(self) -> dict[Key, Table]:
-        """Copies of the pages that differ from the last checkpoint."""
-        self._saving, self._unsaved = self._unsaved, {}
-        return {key: self.resident[key].view(np.uint8).copy().view(type_of(key)) for key in self._saving}
+        """The pages that differ from the last checkpoint. They stay as they are: `get` copies each at its next use."""
+        self._saving, self._unsaved, self._lent = self._unsaved, {}, set(self._unsaved)
+        return {key: self.resident[key] for key in self._saving}
 
     def end_saving(self, *, saved: bool) -> None:
+        self._lent = set()
         self.cannot_save = not saved
         if saved:
             self.stored.update(BatchSet.of(BatchId(*key) for key in self._saving))

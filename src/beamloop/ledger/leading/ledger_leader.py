@@ -263,7 +263,7 @@ class LedgerLeader:
         while True:
             ledger_state.map.changed.clear()
             self._new_call.clear()
-            ledger_state.fold()
+            ledger_state.fold(older_pages=1)
             epochs = len(ledger_state.join.entries_by_epoch)
             writes, began = self._publisher.prepare(), ledger_state.folded_at
             next_at = began + min((self._host.now() - began) / COMMITTING_SHARE, SLOW_COMMIT_EVERY_S)

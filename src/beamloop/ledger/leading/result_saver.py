@@ -198,6 +198,9 @@ class ResultSaver:
                 while left and size_bytes < RECORD_BYTES:
                     if len(left) % EPOCHS_AT_ONCE == 0:
                         await asyncio.sleep(0)
+                    await self._log.read_ahead(
+                        self._host, left[-(len(left) % EPOCHS_AT_ONCE or EPOCHS_AT_ONCE) :]
+                    )
                     if unsaved := self._unsaved(left.pop()):
                         epochs.append(unsaved)
                         size_bytes += len(unsaved.result) + sum(map(len, unsaved.windows.values()))

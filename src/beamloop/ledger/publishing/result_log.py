@@ -27,6 +27,7 @@ from beamloop.model.records import Author, Kind, Records, Table
 from beamloop.model.results import Result
 from beamloop.model.trials import trial_behind
 from beamloop.net.epoch_store import StoredMapping
+from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 
 RECENT_EPOCHS = 500  # The newest so many stay in the control store, and in every ledger's memory.
@@ -100,7 +101,7 @@ class ResultLog:
     def __init__(self, join: EpochJoin, known: EpochMap, held: Callable[[], BatchSet]) -> None:
         """`held` gives the batches that this ledger has counted, or is going to."""
         self._join, self._map, self._held = join, known, held
-        self._pasts: StoredMapping[list[_Past]] = join.store.mapping("results", list[_Past], cached=64)
+        self._pasts: StoredMapping[list[_Past]] = join.store.mapping("results", list[_Past])
         self._rows = join.store.column("results", _ROW)
         self._old_before = join.store.column("end of the old results", np.int64)
         self._of_trials = join.store.numbers("results of trials")
@@ -137,6 +138,10 @@ class ResultLog:
                 entries = _merged(entries, {result_key(number): past.result} | past.windows)
             self._last_read = ours, entries
         return self._last_read[1]
+
+    async def read_ahead(self, host: Host, numbers: Sequence[int]) -> None:
+        """So that the `entries` of these epochs do not wait for the disk."""
+        await self._pasts.read_ahead(host, numbers)
 
     def result(self, number: int, *, uncommitted: bool = False) -> Result | None:
         value = self.entries(number, uncommitted=uncommitted).get(result_key(number))

@@ -14,7 +14,7 @@ from beamloop.ledger.queries.messages import (
     OldResultsQuery,
     TrialEpochsQuery,
 )
-from beamloop.ledger.queries.spare_time import SpareTime
+from beamloop.ledger.queries.spare_time import SpareTime, in_time
 from beamloop.net.host import Host
 
 MOST_EPOCHS, MOST_BYTES = 400, 1 << 20  # In one answer, unless its first epoch alone is larger.
@@ -43,6 +43,7 @@ def answer_on_old_epochs(
                 if count and host.now() >= answer_at:
                     break
                 await asyncio.sleep(0)
+                await in_time(old.read_ahead(host, query.epochs[count : count + EPOCHS_AT_ONCE]))
                 require_active()
             entries |= (found := old.entries(query.epochs[count]))
             size_bytes, count = size_bytes + sum(map(len, found.values())), count + 1

@@ -1,7 +1,6 @@
 """Answers `ledger.queries.messages`, while this ledger is the one that publishes."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -35,17 +34,17 @@ from beamloop.ledger.queries.messages import (
 )
 from beamloop.ledger.queries.redrawing import Redrawing
 from beamloop.ledger.queries.slices import SlicesAnswer, SlicesQuery, slices_of
-from beamloop.ledger.queries.spare_time import SpareTime
+from beamloop.ledger.queries.spare_time import SpareTime, in_time
 from beamloop.ledger.queries.stays import stay_of, with_outcomes
 from beamloop.ledger.queries.summary import summary_of
 from beamloop.model.insights import LatestHit
 from beamloop.model.records import CRYSTAL, BatchId, Table
 from beamloop.model.results import FrameList, FrameStory
+from beamloop.net.host import Host
 from beamloop.storage.client import LogClient
 
 MAX_PAGES_A_LIST = 120
 HOLDINGS_TIMEOUT_S = 0.3
-PAGE_TIMEOUT_S = 3.0
 LATELY_S = 5.0
 
 
@@ -54,11 +53,13 @@ class QueryServer:
 
     def __init__(
         self,
+        host: Host,
         ledger_state: LedgerState,
         log: LogClient,
         active: Callable[[], bool],
         lacks_frames_of: Callable[[int], bool],
     ) -> None:
+        self._host = host
         self._fold = ledger_state.fold
         self._join = ledger_state.join
         self._judge = ledger_state.judge
@@ -81,6 +82,9 @@ class QueryServer:
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
         self._require_active()
+        epochs = self._join.entries_by_epoch
+        if (index := epochs.index_at(query.run, query.frame)) >= 0:
+            await self._read_ahead(epochs.numbers_by_place[index])
         if (epoch_entries := self._join.locate(query.run, query.frame)) is None:
             return FrameAnswer(FrameStory(query.run, query.frame, "unknown"))
         self._require_read(epoch_entries.epoch.number)
@@ -95,7 +99,7 @@ class QueryServer:
         return FrameAnswer(answers.story(epoch_entries, query.frame, entry, pending=pending, nodes=nodes))
 
     async def _compare(self, query: CompareQuery, _: memoryview) -> CompareAnswer:
-        entries_by_epoch = self._epoch_entries(query.epoch), self._epoch_entries(query.against)
+        entries_by_epoch = await self._epoch_entries(query.epoch), await self._epoch_entries(query.against)
         for epoch_entries in entries_by_epoch:
             if epoch_entries.epoch.kind != "steady":
                 raise InputError(
@@ -106,7 +110,7 @@ class QueryServer:
         return CompareAnswer(self._judge.compare(query.epoch, query.against))
 
     async def _list(self, query: FrameListQuery, _: memoryview) -> FrameListAnswer:
-        epoch_entries = self._epoch_entries(query.epoch)
+        epoch_entries = await self._epoch_entries(query.epoch)
         ranges: list[tuple[int, int]] = []
         next_frame = None
         for read, number in enumerate(answers.pages_with(epoch_entries, query.which, query.from_frame)):
@@ -124,13 +128,13 @@ class QueryServer:
         return FrameListAnswer(FrameList(query.epoch, epoch_entries.epoch.run, ranges, next_frame))
 
     async def _plots(self, query: PlotsQuery, _: memoryview) -> PlotsAnswer:
-        epoch_entries = self._epoch_entries(query.epoch, or_open=True)
+        epoch_entries = await self._epoch_entries(query.epoch, or_open=True)
         reader, epoch = self._join.reader, epoch_entries.epoch
         corrected = reader.geometry_text(epoch) != reader.geometry_text(epoch.at_version(0))
         corrected |= epoch.indexing.energy_from != epoch.at_version(0).indexing.energy_from
         outdated = corrected or epoch_entries.totals["disputed"] > 0
         redrawn = (
-            await _in_time(self._redrawing.peaks_of(epoch_entries), "Reading its peaks") if outdated else None
+            await in_time(self._redrawing.peaks_of(epoch_entries), "Reading its peaks") if outdated else None
         )
         drawn = await _page(epoch_entries, PLOTS_PAGE)
         if epoch_entries.epoch.indexing != epoch.indexing:
@@ -139,7 +143,7 @@ class QueryServer:
         return PlotsAnswer(plots.plots_of(of_peaks, drawn, epoch, plots.axes_of(reader, epoch)))
 
     async def _summary(self, query: SummaryQuery, _: memoryview) -> SummaryAnswer:
-        epoch_entries = self._epoch_entries(query.epoch)
+        epoch_entries = await self._epoch_entries(query.epoch)
         if query.target_indexed < 1:
             raise InputError(f"The target is {query.target_indexed} indexed frames. Give at least 1.")
         # It sums over the earlier epochs.
@@ -152,7 +156,7 @@ class QueryServer:
         )
 
     async def _stay(self, query: StayQuery, _: memoryview) -> StayAnswer:
-        epoch_entries = self._epoch_entries(query.epoch)
+        epoch_entries = await self._epoch_entries(query.epoch)
         if epoch_entries.sparse or not 0 <= query.first_slice < query.end_slice <= epoch_entries.slice_count:
             raise Refused(f"This ledger does not have those frames of epoch {query.epoch} yet. Try again.")
         slices = {}
@@ -168,11 +172,12 @@ class QueryServer:
         return StayAnswer(replace(stay, ring=ring))
 
     async def _slices(self, query: SlicesQuery, _: memoryview) -> SlicesAnswer:
+        epoch_entries = await self._epoch_entries(query.epoch)
         outcomes = partial(self._judge.settled_outcomes, query.epoch)
-        return SlicesAnswer(slices_of(self._epoch_entries(query.epoch), query.first_slice, outcomes))
+        return SlicesAnswer(slices_of(epoch_entries, query.first_slice, outcomes))
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
-        epoch_entries = self._epoch_entries(query.epoch, or_open=True)
+        epoch_entries = await self._epoch_entries(query.epoch, or_open=True)
         epoch, grid = epoch_entries.epoch, epoch_entries.grid
         if not len(
             with_hits := np.flatnonzero(epoch_entries.slices["hits"] > epoch_entries.slices["without_pixels"])
@@ -224,8 +229,14 @@ class QueryServer:
                 "Bring the nodes back."
             )
 
-    def _epoch_entries(self, epoch: int, *, or_open: bool = False) -> EpochEntries:
+    async def _read_ahead(self, number: int) -> None:
+        """An old epoch lies on the disk, for which the loop must not wait."""
+        if number not in self._join.entries_by_epoch.recent:
+            await in_time(self._join.store.read_ahead(self._host, [number]))
+
+    async def _epoch_entries(self, epoch: int, *, or_open: bool = False) -> EpochEntries:
         """With `or_open`, an open epoch will do although only its newest frames are read."""
+        await self._read_ahead(epoch)
         self._require_active()
         if not 0 <= epoch < len(entries_by_epoch := self._join.entries_by_epoch):
             raise InputError(
@@ -237,12 +248,4 @@ class QueryServer:
 
 
 async def _page(epoch_entries: EpochEntries, number: int) -> Table:
-    return await _in_time(epoch_entries.loaded_page(number), "The ledger's disk")
-
-
-async def _in_time(reading: Awaitable[Table], source: str) -> Table:
-    try:
-        async with asyncio.timeout(PAGE_TIMEOUT_S):
-            return await reading
-    except TimeoutError:
-        raise Refused(f"{source} is slow. Try again in a moment.") from None
+    return await in_time(epoch_entries.loaded_page(number))

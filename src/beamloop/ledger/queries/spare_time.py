@@ -26,6 +26,7 @@ SHARE = 1 / 3  # Of the thread's time.
 AT_ONCE_S = 0.1  # After a quiet time, so much work is done without a pause.
 LONGEST_PAUSE_S = 0.5  # A step that loads a kernel, or meets a stalled machine, says nothing of the next.
 GIVE_UP_S = 2.5  # Whoever has asked does not wait much longer.
+DISK_TIMEOUT_S = 3.0
 
 
 class SpareTime:
@@ -92,3 +93,11 @@ class SpareTime:
         self.used_s += took_s
         until = max(self._paused_until, began - AT_ONCE_S / SHARE) + took_s / SHARE
         self._paused_until = min(until, self._host.now() + LONGEST_PAUSE_S)
+
+
+async def in_time(reading: Awaitable[T], source: str = "The ledger's disk") -> T:
+    try:
+        async with asyncio.timeout(DISK_TIMEOUT_S):
+            return await reading
+    except TimeoutError:
+        raise Refused(f"{source} is slow. Try again in a moment.") from None

@@ -177,10 +177,10 @@ class Checkpointer:
 
     async def _save(self) -> None:
         ledger_state = self._ledger_state
-        ledger_state.fold()
+        ledger_state.fold(older_pages=0)
         if ledger_state.judge.lacks_evidence():
             await ledger_state.judge.weigh_all()
-            ledger_state.fold()
+            ledger_state.fold(older_pages=0)
         changed, ledger_state.unsaved, began = ledger_state.unsaved, set(), self._host.now()
         counted = ledger_state.reports.accepted - ledger_state.join.unfolded()
         progress = Progress(
