@@ -9,6 +9,8 @@ With --cores, each edge node and its lanes get so many, and the archive gets the
 that it is given and keeps only their tables, unless --keep is given. Without an archive the edge is told that all is
 archived, so that it trims. With --kill-s, the first edge node is killed so long after the warm-up, and its lanes go on.
 --edges and --archives count machines, and --logs and --archive-logs the nodes on each.
+A lane keeps the frames that it has not got to for 5 s, and saves them once the beam has ended. So in an overload, the
+waits are also given without those.
 
 The warm-up counts only for the checks. It should last until the edge trims: before that, all its memory is fresh.
 Afterwards each offered frame must be acknowledged, and each acknowledged one must lie on two edge machines and two of
@@ -338,6 +340,7 @@ def report(folder, cluster, options, lanes, used, lag_s):
     print(
         f"{rate:.0f} hits/s a machine of {hit_bytes / 1e6:.2f} MB, {2 * rate * hit_bytes / 1e9:.2f} GB/s written;",
         "acknowledged p50 {:.0f}, p99 {:.0f} ms;".format(*1000 * np.percentile(waits_s, [50, 99])),
+        "before the beam ended, p99 {:.0f} ms;".format(1000 * np.percentile(np.diff(blocks[timed, 1:]), 99)),
         f"archive {lag_s:.1f} s behind at most;" if options.archives else "no archive;",
         f"{busy:.1f} cores a machine were busy, and the hypervisor took {stolen:.1f};",
         "CPU ms a hit (on the loop, waiting for a core):",
