@@ -76,6 +76,21 @@ def test_hits_that_take_far_longer_than_blanks_are_kept_as_often(times):
     assert kept_of_rich_trains(times, hit_cost=50) == pytest.approx(1, abs=0.015)
 
 
+def test_a_lane_at_three_times_its_capacity_keeps_its_memory_for_frames_that_it_can_save_soon():
+    """It does 80 blocks a second and holds 125, as with frames of 8 MB. The beam ends after 12 s."""
+    outbox, waits_s = Outbox(5.0, 125), []
+    outbox.reducing = True
+    for step in range(240 * 15):
+        if (now := step / 240) < 12:
+            outbox.held.add(Block(step, 1, info_for(4 * step, 4), None, 1, now))
+        outbox.age_out(now)
+        if step % 3 == 0 and (block := outbox.take_to_reduce(now)):
+            outbox.held.raw.done(now)
+            outbox.settle(block.ticket, now)
+            waits_s += [now - block.offered_at] * (now > 4)
+    assert len(waits_s) >= 80 * 8 + 120 and max(waits_s) < 2
+
+
 def test_a_block_that_ages_out_at_a_node_is_settled_by_the_answer_or_soon_after():
     outbox, channel = Outbox(1.0, 1), Channel(0, credit_bytes=1, troubled=False)
     outbox.channels.append(channel)

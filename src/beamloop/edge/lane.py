@@ -265,7 +265,8 @@ class Lane:
         Returns False, and drops nothing, if no block waits, or if the edge nodes have saved none in the last second
         and take no rows alone either.
         """
-        block = self._held.least_useful() if self._outbox.may_shed(self._host.now()) else None
+        now = self._host.now()
+        block = self._held.least_useful(now) if self._outbox.may_shed(now) else None
         if block:
             self._shed(block)
         return block is not None
@@ -339,7 +340,7 @@ class Lane:
         if self._held.counted:
             self._shed(self._held.counted.oldest)
         elif self._held.raw and self._held.raw.moving(now):
-            self._shed(self._held.raw.deepest)
+            self._shed(self._held.raw.least_useful(now))
 
     def _shed(self, block: Block) -> None:
         self._near_misses.note_sender_short(now := self._host.now())

@@ -122,7 +122,9 @@ class Holdings:
         # Neither raw blocks nor records may push the others out beyond half of the memory.
         if self.raw_bytes > self.record_bytes:
             return (
-                self.raw.deepest if self.raw and self.raw.moving(now) else next(iter(self.unreduced.values()))
+                self.raw.least_useful(now)
+                if self.raw and self.raw.moving(now)
+                else next(iter(self.unreduced.values()))
             )
         if self.records:
             return self.records.oldest
@@ -130,14 +132,14 @@ class Holdings:
             block for block in self.blocks.values() if block.size_bytes and block.ticket not in self.unreduced
         )
 
-    def least_useful(self) -> Block | None:
+    def least_useful(self, now: float) -> Block | None:
         """Of the blocks that nobody has begun."""
         if orphan := next((block for block in self._orphans.values() if block.state == State.RECORD), None):
             return orphan
         if self.counted:
             return self.counted.oldest
         if self.raw and (self.raw_bytes > self.record_bytes or not self.records):
-            return self.raw.deepest
+            return self.raw.least_useful(now)
         return self.records.oldest if self.records else None
 
     def _replace_content(self, block: Block, record: Packed | None, size_bytes: int) -> None:

@@ -4,10 +4,10 @@ Blocks go oldest first, since no other order loses fewer. But a result is fresh 
 50 ms are in it, so lanes that cannot do everything must do the same frames. Frame numbers are cut into periods, and a
 block's depth is how far into its period it lies. A lane that is behind lets the opening of the newest period go first.
 
-Once frames are lost whatever the order, the shallowest block is admitted first. All lanes then keep the same stretch of
-each period, without a word between them or a guess at their speed, and all stretches end at the same depth, even where
-hits slow the work down. No work is spent on the deeper blocks. They are the first to go when memory is needed, and are
-still saved if the overload ends within their window.
+Once frames are lost whatever the order, the shallowest recent block is admitted first. All lanes then keep the same
+stretch of each period, without a word between them or a guess at their speed, and all stretches end at the same depth,
+even where hits slow the work down. No work is spent on the older and deeper blocks. They are the first to go when
+memory is needed, and are still saved if the overload ends within their window.
 """
 
 import math
@@ -22,7 +22,8 @@ from beamloop.storage.rate_meter import RateMeter
 
 # In an overload, a block that has waited for less than this time goes first if it is among the shallowest third,
 # and among so many.
-FRESH_S, LEAD_PLACES = 0.1, 64
+FRESH_S, LEAD_PLACES = 0.1, 16
+RECENT_S = 1.0  # In an overload, older blocks are passed over. As many newer ones are saved, and far sooner.
 LIVE_S = 0.3  # A block that has waited for less is not late.
 NEW_RECORD_S = 2.0  # A record that has waited for longer is part of a backlog.
 OVERDUE_SHARE = 0.5  # Of a record's time. Then it goes first, however many new ones wait.
@@ -131,14 +132,15 @@ class SendOrder(Queue):
         if (depth := self._depths.pop(ticket, None)) is not None:
             del self._by_depth[bisect_left(self._by_depth, (depth, ticket))]
 
-    @property
-    def deepest(self) -> Block:
-        return self._blocks[self._by_depth[-1][1]]
+    def least_useful(self, now: float) -> Block:
+        """The deepest, unless an overload has passed one over for good."""
+        is_passed_over = self._keeps_losing(now) and self.oldest.offered_at < self._recent_since
+        return self.oldest if is_passed_over else self._blocks[self._by_depth[-1][1]]
 
     def is_out_of_reach(self, block: Block, now: float) -> bool:
         """Whether, in an overload, the shallower blocks that wait would already take a whole window at this pace."""
         depth = self._depths.get(block.ticket)
-        if depth is None or not self.overloaded(now) or self._is_gaining(now):
+        if depth is None or not self._keeps_losing(now):
             return False
         return bisect_left(self._by_depth, (depth, block.ticket)) > self.taken.per_s(now) * self.window_s
 
@@ -150,12 +152,20 @@ class SendOrder(Queue):
         margin_s = min(TOO_LATE_S, TOO_LATE_SHARE * self.window_s) * self.losing(now)
         in_time_since = now + margin_s - self.window_s
         gaining = self._is_gaining(now)
-        if self.overloaded(now) and not gaining:
-            return self._shallowest(in_time_since, now)
+        if self._keeps_losing(now):
+            return self._shallowest(max(in_time_since, self._recent_since), now)
         last_moment = now > self.oldest.offered_at + LAST_MOMENT_SHARE * self.window_s
         if self._opening and not (last_moment and gaining and not self.losing(now)):
             return next(iter(self._opening.values()))
         return next((block for block in self if block.offered_at >= in_time_since), self[-1])
+
+    @property
+    def _recent_since(self) -> float:
+        """By the newest block, since all may have been deferred before they came here."""
+        return self[-1].offered_at - RECENT_S
+
+    def _keeps_losing(self, now: float) -> bool:
+        return self.overloaded(now) and not self._is_gaining(now)
 
     def _is_gaining(self, now: float) -> bool:
         return self.taken.per_s(now) >= self.added.per_s(now)
@@ -164,7 +174,8 @@ class SendOrder(Queue):
         """Behind the openings new blocks have a lead, so that a steady lane does not go back for old ones."""
         blocks = (self._blocks[ticket] for _, ticket in self._by_depth)
         in_time = (block for block in blocks if block.offered_at >= offered_since)
-        first = list(islice(in_time, min(len(self) // 3 + 1, LEAD_PLACES))) or [self[-1]]
+        too_old = bisect_left(self._tickets, offered_since, key=lambda it: self._blocks[it].offered_at)
+        first = list(islice(in_time, min((len(self) - too_old) // 3 + 1, LEAD_PLACES))) or [self[-1]]
         if self._depths[first[0].ticket] < 0:
             return first[0]
         return next((block for block in first if now < block.queued_at + FRESH_S), first[0])
