@@ -340,7 +340,7 @@ def report(folder, cluster, options, lanes, used, lag_s):
     print(
         f"{rate:.0f} hits/s a machine of {hit_bytes / 1e6:.2f} MB, {2 * rate * hit_bytes / 1e9:.2f} GB/s written;",
         "acknowledged p50 {:.0f}, p99 {:.0f} ms;".format(*1000 * np.percentile(waits_s, [50, 99])),
-        "before the beam ended, p99 {:.0f} ms;".format(1000 * np.percentile(np.diff(blocks[timed, 1:]), 99)),
+        f"before the beam ended, p99 {1000 * np.percentile(np.diff(blocks[timed, 1:]), 99):.0f} ms;",
         f"archive {lag_s:.1f} s behind at most;" if options.archives else "no archive;",
         f"{busy:.1f} cores a machine were busy, and the hypervisor took {stolen:.1f};",
         "CPU ms a hit (on the loop, waiting for a core):",
