@@ -6,9 +6,11 @@ An epoch is called final only with an assessment of all its frames.
 """
 
 import asyncio
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from enum import IntEnum
 from functools import partial
 from typing import NamedTuple, NoReturn
 
@@ -29,14 +31,24 @@ KEPT_EPOCHS = (
 )
 NEWEST_A_ROUND = 2  # The current steady epoch, and a transition after it.
 OLDER_SHARE = 0.25  # Of the time, while those are always due.
-OLDER_EVERY_S = 0.25  # An epoch before the current steady one is assessed no more often, until it is retired.
+# The pause before an epoch is assessed again. The current one has none until its yield is called, nor a retired one.
+CALLED_PAUSE_S, REFERENCE_PAUSE_S, OLDER_PAUSE_S = 0.1, 0.2, 1.0
+LOOK_EVERY_S = 0.025
+
+
+class Extent(IntEnum):
+    """How much of an epoch an assessment takes in."""
+
+    PART = 0
+    WHOLE = 1  # All that is counted of a closed epoch.
+    FINAL = 2  # And the judge has retired it, so the epochs before it are weighed too.
 
 
 class Finished(NamedTuple):
     shown: Shown
     tags: Mapping[Site, list[TagResult]]  # By the indexer whose figures they are.
     indexing_version: int
-    is_whole: bool  # The epoch is closed, and this takes in all of its entries.
+    extent: Extent = Extent.PART
     best_epoch: int | None = None
 
 
@@ -54,7 +66,7 @@ class Assessor:
         self._finished = OrderedDict[int, Finished]()
         self._now = now
         self._due: dict[int, None] = {}  # In the order in which they have become so.
-        self._not_before = OrderedDict[int, float]()
+        self._assessed_at = OrderedDict[int, float]()
         self._has_due = asyncio.Event()
         self._in_hand: int | None = None
         self._is_overtaken = False  # The slices of the one in hand have changed since its attempt succeeded.
@@ -63,8 +75,8 @@ class Assessor:
     def note(self, changes: Changes) -> None:
         """These epochs' assessments may have changed."""
         for number, slices in changes.items():
-            if slices and (found := self._finished.get(number)) and found.is_whole:
-                self._finished[number] = found._replace(is_whole=False)
+            if slices and (found := self._finished.get(number)) and found.extent:
+                self._finished[number] = found._replace(extent=Extent.PART)
         self._is_overtaken |= self._in_hand is not None and bool(changes.get(self._in_hand))
         self._ask(number for number in changes if number in self._finished or number == self._in_hand)
 
@@ -88,7 +100,9 @@ class Assessor:
         while True:
             self._has_due.clear()
             current = self._judge.review.current or 0
-            newest = sorted(number for number in self._due if number >= current)[-NEWEST_A_ROUND:]
+            newest = sorted(number for number in self._due if number >= current and self._is_ripe(number))[
+                -NEWEST_A_ROUND:
+            ]
             for number in newest:
                 await self._take_turn(number, on_finished)
             ripe = (number for number in self._due if number not in newest and self._is_ripe(number))
@@ -98,7 +112,7 @@ class Assessor:
                 older_at = began + (self._now() - began) / OLDER_SHARE
             elif not newest:
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(OLDER_EVERY_S / 4 if self._due else None):
+                    async with asyncio.timeout(LOOK_EVERY_S if self._due else None):
                         await self._has_due.wait()
             await asyncio.sleep(0)
 
@@ -107,10 +121,17 @@ class Assessor:
         self._in_hand = number
         await self._renew(number, on_finished)
         self._in_hand = None
-        keep_newest(self._not_before, number, self._now() + OLDER_EVERY_S, KEPT_EPOCHS)
+        keep_newest(self._assessed_at, number, self._now(), KEPT_EPOCHS)
 
     def _is_ripe(self, number: int) -> bool:
-        return self._now() >= self._not_before.get(number, 0.0) or number in self._judge.retired
+        review, found = self._judge.review, self._finished.get(number)
+        if found is None or number in self._judge.retired:
+            return True
+        if number >= (current := review.current or 0):
+            pause_s = CALLED_PAUSE_S * (found.shown.verdict.yield_ != "undecided")
+        else:
+            pause_s = REFERENCE_PAUSE_S if number == review.reference_of(current) else OLDER_PAUSE_S
+        return self._now() >= self._assessed_at.get(number, -math.inf) + pause_s
 
     def _ask(self, numbers: Iterable[int]) -> None:
         self._due |= dict.fromkeys(numbers)
@@ -125,16 +146,12 @@ class Assessor:
             return
         self._is_overtaken, old = False, self._finished.get(number)
         if old and old.indexing_version == new.indexing_version:  # The verdict does not wait for the search.
-            self._keep(
-                number, new._replace(is_whole=new.is_whole and old.is_whole, best_epoch=old.best_epoch)
-            )
+            self._keep(number, new._replace(extent=min(new.extent, old.extent), best_epoch=old.best_epoch))
             if _calls(new.shown.verdict) != _calls(old.shown.verdict):
                 on_finished(number, True)
         best_epoch = await in_steps(self._judge.best.so_far(self._entries_by_epoch[number]), 0.0)
-        self._keep(
-            number,
-            new := new._replace(is_whole=new.is_whole and not self._is_overtaken, best_epoch=best_epoch),
-        )
+        new = new._replace(extent=Extent.PART if self._is_overtaken else new.extent, best_epoch=best_epoch)
+        self._keep(number, new)
         if new != old:
             self._ask(later for later in review.judged_against_any([number]) if later in self._finished)
             on_finished(number, False)
@@ -155,8 +172,8 @@ class Assessor:
             old = self._published(number)
             for site in dict.fromkeys([shown.verdict.indexer, *([old.indexer] if old else [])]):
                 tags[site] = judge.tags(epoch_entries, site, shown.verdict, old)
-        is_whole = epoch_entries.epoch.end_frame is not None and judge.review.is_weighed(number)
-        return Finished(shown, tags, judge.review.version_of(number), is_whole)
+        extent = Extent.FINAL if judge.is_final(number) else Extent(judge.review.is_whole(number))
+        return Finished(shown, tags, judge.review.version_of(number), extent)
 
 
 def _calls(verdict: Verdict) -> list[object]:

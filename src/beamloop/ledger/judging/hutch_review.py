@@ -119,7 +119,12 @@ class HutchReview:
             ):
                 continue
             self._entries_by_epoch[number] = epoch_entries
-            self._review.update(epoch_entries, changed)
+            sample = self._samples.get(number)
+            is_whole = sample and sample.epoch_entries is epoch_entries and self._review.is_whole(number)
+            if sample and is_whole and not sample.differs_in(changed):
+                self._review.enter(epoch_entries)
+            else:
+                self._review.update(epoch_entries, changed)
             self._unsettled.discard(number)
             if epoch_entries.epoch.end_frame is not None and number in news:
                 self._review.catch_up(number)

@@ -84,6 +84,14 @@ class HutchSample(Sample):
                 self._counted[row] = _fingerprint(slices, index)
                 self._stale.remove(index)
 
+    def differs_in(self, changed: Iterable[int]) -> bool:
+        """Whether a `refresh` with these slices has work to do. The centre's outcomes make none."""
+        slices, indices = self.epoch_entries.slices, np.fromiter(changed, np.int64)
+        if self._stale or self._noted or len(slices) != self._size:
+            return True
+        is_steady = self.epoch_entries.epoch.kind == "steady"
+        return is_steady and bool(len(_differing(slices, self._counted, indices, self.kept.rows_of(indices))))
+
     def choose(self, room: int) -> list[int]:
         """The next frames to index, from the newest slice backwards. Call it again only once they are noted."""
         epoch_entries, near, frames = (

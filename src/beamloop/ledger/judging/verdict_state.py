@@ -134,7 +134,7 @@ class VerdictState:
         number = epoch_entries.epoch.number
         if self.is_superseded(epoch_entries):
             self.forget(number)
-        self._enter(number, self._span_of(epoch_entries))
+        self.enter(epoch_entries)
         if number not in self.samples:
             self.resting.pop(number, None)
             self.samples[number], self._weighed[number] = self._new_sample(epoch_entries), _Weighed()
@@ -150,6 +150,10 @@ class VerdictState:
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
         if self._is_worth_weighing(number) or not self._history.has_evidence(number):
             self._outdated.add(number)
+
+    def enter(self, epoch_entries: SampledEntries) -> None:
+        """The part of `update` that does not concern the sample."""
+        self._enter(epoch_entries.epoch.number, self._span_of(epoch_entries))
 
     def _is_worth_weighing(self, number: int) -> bool:
         sample, then = self.samples[number], self._weighed[number]
@@ -335,11 +339,12 @@ class VerdictState:
             self._outdated.add(number)
             self._hurried.add(number)
 
-    def is_weighed(self, number: int) -> bool:
-        """Whether its evidence takes in every update, and its end if it has one."""
-        return number not in self.samples or not (
-            self._weighed[number].updates_since or self._lacks_end(number) or not self.is_current(number)
-        )
+    def is_whole(self, number: int) -> bool:
+        """Whether it is closed, and its evidence takes in its end and every update."""
+        if number not in self.samples:
+            return True
+        is_behind = self._weighed[number].updates_since or self._lacks_end(number)
+        return self.is_current(number) and not (is_behind or self._is_running(number))
 
     def settle(self, number: int) -> None:
         """Make every calculation that `retire` needs."""

@@ -24,7 +24,7 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes
 from beamloop.ledger.indexing.indexing_watch import RemoteAge
 from beamloop.ledger.judging.assessment import Shown
-from beamloop.ledger.judging.assessor import Assessor, Finished
+from beamloop.ledger.judging.assessor import Assessor, Extent, Finished
 from beamloop.ledger.leading.result_saver import ResultSaver
 from beamloop.ledger.ledger_state import UNKNOWN_AGE_S, LedgerState
 from beamloop.ledger.publishing import reindexing, tag_results
@@ -400,7 +400,7 @@ class Publisher:
         if review.is_superseded(epoch_entries) or not review.is_current(epoch_entries.epoch.number):
             return False
         last = self.assessor.last(epoch_entries)
-        return last is not None and (last.is_whole or totals["refined"] < totals["hits"])
+        return last is not None and (last.extent >= Extent.WHOLE or totals["refined"] < totals["hits"])
 
     def _newest(self, epoch_entries: EpochEntries, old: Result | None) -> Result:
         """Under the epoch's newest indexing version."""
@@ -437,7 +437,7 @@ class Publisher:
             shown = as_published(epoch_entries, totals, old)
             if not alike:  # No indexing version changes the hit rate.
                 shown = self._judge.unassessed(epoch_entries)._replace(hit_rate=shown.hit_rate)
-            last = Finished(shown, {}, 0, is_whole=False, best_epoch=old.best_epoch if old else None)
+            last = Finished(shown, {}, 0, best_epoch=old.best_epoch if old else None)
         shown = last.shown
         if self._judge.review.is_superseded(epoch_entries):
             shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
@@ -446,7 +446,7 @@ class Publisher:
         elif alike and shown.hutch is None and number < self._judge.first_recent:
             shown = shown._replace(hutch=alike.hutch)
         new = self._composed(epoch_entries, totals, epoch_entries.missing, shown)
-        if new.state == "final" and not (last.is_whole or (alike and self._is_settled(alike))):
+        if new.state == "final" and not (last.extent == Extent.FINAL or (alike and self._is_settled(alike))):
             new = replace(new, state="closed")
         if epoch_entries.epoch.tagging.names:
             figures = last.tags.get(new.indexer, alike.tags if alike and alike.indexer == new.indexer else ())
