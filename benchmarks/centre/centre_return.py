@@ -51,6 +51,7 @@ class Return(ShiftRig):
 
     async def make_up_the_absence(self, epochs):
         await self.replace_the_agents()
+        await self.make_up_epochs_until(EPOCHS_A_STEP)  # No ledger may count frames under the real epochs.
         self.start("ledger")
         await self.allow_the_newest_format(*self.cluster.nodes("ledger"))
         while (shown := self.watcher.head.current.epoch if self.watcher.head else 0) < epochs:

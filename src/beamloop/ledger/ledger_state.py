@@ -141,7 +141,8 @@ class LedgerState:
         # An expiry record may be read long before the frames that it speaks of.
         if self.following.caught_up():
             self.join.expire(self.join.expired)
-        ration = BACKLOG_EPOCHS_A_FOLD if self.folded_at >= self._backlog_due_at else 0
+        has_time = self.folded_at >= self._backlog_due_at and not self.judge.calculations.is_behind
+        ration = BACKLOG_EPOCHS_A_FOLD if has_time else 0
         changes = self.judge.note(self.join.fold(ration if self.folds_briefly else None, older_pages))
         self.fold_took_s = self._host.now() - self.folded_at
         if self.join.backlog_taken:  # On a slow machine too, a backlog gets at most a third of the time.

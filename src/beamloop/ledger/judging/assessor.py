@@ -18,7 +18,6 @@ from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.counting.epoch_join import Changes, EpochJoin
 from beamloop.ledger.judging.assessment import Shown
 from beamloop.ledger.judging.best_setting import in_steps
-from beamloop.ledger.judging.calculations import ALL_EPOCHS
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.judging.pickling import keep_newest
 from beamloop.model.results import Result, Site, TagResult, Verdict
@@ -41,7 +40,7 @@ class Extent(IntEnum):
 
     PART = 0
     WHOLE = 1  # All that is counted of a closed epoch.
-    FINAL = 2  # And the judge has retired it, so the epochs before it are weighed too.
+    FINAL = 2  # The judge has also retired it, and has weighed the epoch that it is compared with.
 
 
 class Finished(NamedTuple):
@@ -141,7 +140,7 @@ class Assessor:
     async def _renew(self, number: int, on_finished: Callable[[int, bool], None]) -> None:
         """A running epoch does not wait while earlier ones are weighed. Each of those has its own turn."""
         review = self._judge.review
-        renews = ALL_EPOCHS if number in self._judge.retired else (number,)
+        renews = review.with_reference(number) if number in self._judge.retired else (number,)
         if (new := await self._judge.calculations.finish(partial(self._assess, number), renews)) is None:
             return
         self._is_overtaken, old = False, self._finished.get(number)

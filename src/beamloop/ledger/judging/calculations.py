@@ -19,7 +19,8 @@ from beamloop.ledger.judging.process import JudgingProcess
 T = TypeVar("T")
 
 KEPT_ANSWERS = 256  # When full, the one that was used longest ago goes.
-MOST_QUEUED = 16  # Further attempts are made on the spot, so that counting cannot run far ahead of judging.
+# While many attempts wait, so do the rows of a backlog of old epochs. Beyond the most, attempts are made on the spot.
+MANY_QUEUED, MOST_QUEUED = 8, 48
 # A commit takes many turns of the event loop. So a step that is this long earns a pause of its own length.
 LONG_STEP_S, LONGEST_PAUSE_S = 0.02, 0.2
 ALL_EPOCHS = range(1 << 62)
@@ -41,11 +42,11 @@ class Calculations:
         self._answers = OrderedDict[Hashable, Any]()
         self._is_attempt = False
         # Of the piece of judging that has the thread just now: the epochs that it may renew, and what it has made.
-        self._renews: Container[int] = () if process else ALL_EPOCHS
+        self._renews: Container[int | None] = () if process else ALL_EPOCHS
         self._made: Container[Hashable] = ()
         self._turn = asyncio.Lock()
         self._paused_until = 0.0
-        self._queued: dict[Hashable, Callable[[], object]] = {}
+        self._queued: dict[Hashable, tuple[Callable[[], object], Container[int | None]]] = {}
         self._has_queued = asyncio.Event()
 
     def make(self, key: Hashable, calculation: Callable[[], T], take: Callable[[T], object]) -> None:
@@ -89,7 +90,7 @@ class Calculations:
         """Like `finish`, on the spot."""
         return self._call(attempt, ALL_EPOCHS, (), is_attempt=False)
 
-    async def finish(self, attempt: Callable[[], T], renews: Container[int] = ALL_EPOCHS) -> T:
+    async def finish(self, attempt: Callable[[], T], renews: Container[int | None] = ALL_EPOCHS) -> T:
         """Make the attempt until it succeeds. Callers take turns."""
         async with self._turn:
             made, now = set[Hashable](), asyncio.get_running_loop().time
@@ -114,24 +115,33 @@ class Calculations:
                 if not process:
                     await asyncio.sleep(0)
 
-    def soon(self, key: Hashable, attempt: Callable[[], object]) -> None:
+    def soon(self, key: Hashable, attempt: Callable[[], object], renews: Container[int | None]) -> None:
         """Have `run` finish this attempt, in place of any with the same key that is still waiting."""
         if self._process and (key in self._queued or len(self._queued) < MOST_QUEUED):
-            self._queued[key] = attempt
+            self._queued[key] = attempt, renews
             self._has_queued.set()
         else:
             self.at_once(attempt)
+
+    @property
+    def is_behind(self) -> bool:
+        return len(self._queued) >= MANY_QUEUED
 
     async def run(self) -> NoReturn:
         while True:
             await self._has_queued.wait()
             while self._queued:
-                await self.finish(self._queued.pop(next(iter(self._queued))))
+                await self.finish(*self._queued.pop(next(iter(self._queued))))
                 await asyncio.sleep(0)
             self._has_queued.clear()
 
     def _call(
-        self, attempt: Callable[[], T], renews: Container[int], made: Container[Hashable], *, is_attempt: bool
+        self,
+        attempt: Callable[[], T],
+        renews: Container[int | None],
+        made: Container[Hashable],
+        *,
+        is_attempt: bool,
     ) -> T:
         before = self._is_attempt, self._renews, self._made
         self._is_attempt, self._renews, self._made = is_attempt, renews, made

@@ -132,7 +132,9 @@ class HutchReview:
                 self._unsettled.add(number)
             elif is_over:
                 self._retiring.add(number)
-                self._review.calculations.soon((self, number), partial(self._retire, number))
+                self._review.calculations.soon(
+                    (self, number), partial(self._retire, number), self._review.with_reference(number)
+                )
         retired, self._just_retired = self._just_retired, set()
         return sorted({*news, *overtaken, *retired})
 

@@ -219,7 +219,9 @@ class Judge:
             if number in awake or number in self.withheld or number in stuck:
                 continue
             if self._is_idle(self._entries_by_epoch[number]):
-                self.calculations.soon(("rest", number), partial(self._rest, number))
+                self.calculations.soon(
+                    ("rest", number), partial(self._rest, number), review.with_reference(number)
+                )
         self._active = set()
 
     def _rest(self, number: int) -> None:
@@ -323,7 +325,11 @@ class Judge:
             if not self.review.is_current(number):
                 self._loading.add(number)
             elif epoch_entries.final:
-                self.calculations.soon(("retire", number), partial(self._retire_if_final, number))
+                self.calculations.soon(
+                    ("retire", number),
+                    partial(self._retire_if_final, number),
+                    self.review.with_reference(number),
+                )
             updated.append(number)
         retired, self._just_retired = sorted(self._just_retired), set()
         updated += retired

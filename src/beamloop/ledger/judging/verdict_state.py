@@ -316,6 +316,10 @@ class VerdictState:
     def reference_of(self, number: int | None) -> int | None:
         return None if number is None else self._history.reference_of(number)
 
+    def with_reference(self, number: int) -> tuple[int, int | None]:
+        """The epochs whose evidence its verdict rests on."""
+        return number, self.reference_of(number)
+
     def judged_against_any(self, numbers: Iterable[int]) -> list[int]:
         return self._history.judged_against_any(numbers)
 
