@@ -18,6 +18,7 @@ from beamloop.verdicts.evidence import Evidence
 K = TypeVar("K")
 V = TypeVar("V")
 
+PROTOCOL = 4  # With 5, each small array brings two more objects for the collector of garbage to walk.
 PIECE_BYTES = 32 << 10
 KEPT_PIECES, KEPT_EVIDENCE = 2048, 64  # When full, the one that was used longest ago goes.
 
@@ -34,7 +35,7 @@ class Pickling:
         self._evidence = OrderedDict[bytes, Evidence]()
 
     def dump(self, value: object) -> bytes:
-        pickler = pickle.Pickler(message := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+        pickler = pickle.Pickler(message := io.BytesIO(), PROTOCOL)
         pickler.persistent_id = self._stand_in  # type: ignore[method-assign]
         pickler.dump(value)
         return message.getvalue()
@@ -46,7 +47,7 @@ class Pickling:
 
     def _stand_in(self, value: object) -> tuple[Any, ...] | None:
         if type(value) is Evidence:
-            pickled = self._pickles.get(value) or pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+            pickled = self._pickles.get(value) or pickle.dumps(value, PROTOCOL)
             self._pair(value, pickled)
             return (self._cut(memoryview(pickled)),)
         if type(value) is np.ndarray and value.nbytes > PIECE_BYTES:
