@@ -100,7 +100,7 @@ def tune_for(role: str) -> None:
         os.nice(max(WORKER_NICENESS - os.nice(0), 0))
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.
         keep_freed_memory()
-        gc.set_threshold(2000, 2, 100)  # So a collection walks a few thousand, and a full one is rare.
+        gc.set_threshold(700, 0, 1000)  # So a collection walks a few thousand, and a full one is rare.
 
 
 async def _until_signalled(program: Callable[[], Coroutine[Any, Any, T]]) -> T:

@@ -69,7 +69,6 @@ MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with th
 # An error that has ended so many starts, over half a minute or more, does not pass. Then the checkpoint goes.
 MOST_FAILURES, FAILURES_COUNT_FOR_S, START_AGAIN_AFTER_S = 16, 600.0, 2.0
 FOLD_EVERY_S = 0.05  # A fold costs about the same for few rows as for many.
-FOLDING_SHARE, LONGEST_FOLD_EVERY_S = 0.15, 0.1  # So slow folds come less often, down to this period.
 TIMER_S = 0.002  # How early a timer may fire.
 ACCEPT_SINGLE_COPY_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
@@ -279,8 +278,7 @@ class Ledger:
         """Each commit folds too, so this only fills the gaps, and takes what a fold has left for the next."""
         ledger_state = self._ledger_state
         while True:
-            affordable_s = min(ledger_state.fold_took_s / FOLDING_SHARE, LONGEST_FOLD_EVERY_S)
-            every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s, affordable_s)
+            every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s)
             if ledger_state.has_more.is_set():
                 await asyncio.sleep(min(ledger_state.fold_took_s, FOLD_EVERY_S))
                 ledger_state.fold()

@@ -49,6 +49,7 @@ RECENT_WINDOWS = 10
 NEWEST_EPOCHS, BACKLOG_EPOCHS_A_FOLD = 8, 3
 # So that a fold takes a few milliseconds, it writes only so many pages besides those of the newest frames.
 OLDER_PAGES_A_FOLD = 3
+BYTES_LIKE_A_PAGE = 70_000  # So many of new records take as long as one of those, and so replace it.
 MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]
@@ -75,6 +76,7 @@ class EpochJoin:
             None  # While `ledger.recovery.catch_up` reads, the epochs whose entries are not to be trusted.
         )
         self.waiting_bytes = 0
+        self.arrived_bytes = 0  # Since the last fold.
         self._unsaved_bytes = 0
         self.frontier = Place(-1, 0)  # The map has reached the frames before this.
         self._arrived: dict[tuple[Kind, int], list[Lot]] = {}
@@ -157,7 +159,8 @@ class EpochJoin:
                 self.expired = max(self.expired, expiry_record.expired)
         elif len(records.rows):
             self._arrived.setdefault((records.kind, records.run), []).append(lot)
-            self.waiting_bytes += records.rows.nbytes + records.details.nbytes
+            self.waiting_bytes += (size_bytes := records.rows.nbytes + records.details.nbytes)
+            self.arrived_bytes += size_bytes
 
     def apply_map(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
         """Take in the epochs that are new or have changed, and the watermark of the same instant."""
@@ -254,12 +257,13 @@ class EpochJoin:
         )
         self._backlog_end = len(self.entries_by_epoch) - NEWEST_EPOCHS if is_rationed else 0
         self._backlog_room, self.backlog_taken = backlog_epochs or 0, set()
+        older_pages = min(older_pages, max(older_pages - self.arrived_bytes // BYTES_LIKE_A_PAGE, 1))
         self._pages_left, self.has_more = older_pages if is_rationed else sys.maxsize, False
         for parcel in map(BatchGroup.of, self._arrived.values()):
             self._parcels.append(parcel)
             if parcel.kind in FRAME_KINDS:
                 self.rings.note(parcel.run, parcel.rows)
-        self._arrived = {}
+        self._arrived, self.arrived_bytes = {}, 0
         self._expiry_records = [
             (batch, expiry_record)
             for batch, expiry_record in self._expiry_records

@@ -42,6 +42,7 @@ RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
 # Slow commits come less often, down to this period. A loop that is never idle starves judging and the hutch's indexer.
 COMMITTING_SHARE, SLOW_COMMIT_EVERY_S = 0.2, 0.09
+FOLDED_WITH_A_COMMIT_BYTES = 100_000  # More than this, about 150 hits, is folded in a step of its own.
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
 RENEWED_AT_ONCE, UNREAD_WORK = 40, 0.4  # Results without a pause. That of an unread epoch counts for less.
@@ -261,11 +262,17 @@ class LedgerLeader:
     async def _keep_publishing(self, lease: Lease) -> NoReturn:
         ledger_state = self._ledger_state
         while True:
+            began = self._host.now()
+            if ledger_state.join.arrived_bytes > FOLDED_WITH_A_COMMIT_BYTES:
+                ledger_state.fold(older_pages=0)
+                folding_s = self._host.now() - began
+                await asyncio.sleep(0)
+                began = self._host.now() - folding_s
             ledger_state.map.changed.clear()
             self._new_call.clear()
             ledger_state.fold(older_pages=1)
             epochs = len(ledger_state.join.entries_by_epoch)
-            writes, began = self._publisher.prepare(), ledger_state.folded_at
+            writes = self._publisher.prepare()
             next_at = began + min((self._host.now() - began) / COMMITTING_SHARE, SLOW_COMMIT_EVERY_S)
             try:
                 await lease.commit(writes)
