@@ -15,7 +15,7 @@ before it asks for fresh results. It now also cuts a leader's path in a healthy 
   offered the lease again and again.
 - The lease goes to a named node. Released to anybody, it could pass between two blind agents while a third has the path. The pause after a release went with that.
 - A probe is repeated after 0.2 s and waits 0.5 s, so two agents notice one fault up to 0.7 s apart. A difference must therefore last for 1 s.
-- A ledger that has stood down for lagging is not given the lease for its path within 30 s. It would hand it straight back.
+- A ledger that has stood down for lagging is not given the lease for its path within 30 s. It would hand it straight back. Since [N2821](bugs/N2821-a-ledger-that-stood-down-does-not-relieve.md), that holds from the second time in a row.
 
 On real processes, in network namespaces with etcd, on four shared cores, one run each:
 

@@ -52,3 +52,33 @@ def test_the_lease_moves_though_the_leader_cannot_reach_its_standby_either():
         world.heal(cuts)
 
     Shift(1, story).play()
+
+
+def test_a_ledger_that_has_stood_down_gets_one_more_try_when_the_leader_loses_the_centre():
+    async def story(shift):
+        world, store = shift.world, open_store(shift.world.host("scientist"), shift.cluster)
+        edges = [it.name for it in shift.cluster.nodes("edge")]
+
+        async def leader():
+            return holder_in(await store.get("lease/ledger")).node
+
+        async def make_late(name):
+            cuts = world.partition([name], edges)
+            await asyncio.sleep(3)
+            assert await leader() != name
+            world.heal(cuts)
+
+        await asyncio.sleep(1)
+        await make_late(first := await leader())
+        await asyncio.sleep(3)
+        cuts = world.partition([second := await leader()], world.link.remote)
+        await asyncio.sleep(3)
+        assert await leader() == first
+
+        await make_late(first)
+        for _ in range(20):
+            await asyncio.sleep(0.5)
+            assert await leader() == second
+        world.heal(cuts)
+
+    Shift(1, story).play()

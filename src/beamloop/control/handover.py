@@ -54,6 +54,9 @@ class Fitness(Message, frozen=True):
         False  # For its `sight` or its `age_s`, within `PATIENT_FOR_S`. `Handover` fills it in.
     )
     name: str = ""  # Likewise.
+    has_a_try_left: bool = (
+        False  # Likewise. It has not stood down twice in a row, so its fault may have passed.
+    )
 
 
 class _Fitter(NamedTuple):
@@ -74,7 +77,7 @@ class Handover:
         self._edge_nodes = edge_nodes
         self._fitness = fitness
         self._may_lag_until = self._equal_at = self._looked_at = host.now()
-        self._all_answered = True
+        self._all_answered = self._has_a_try_left = True
 
     def register(self, router: Router) -> None:
         async def fitness(_: AskFitness, __: memoryview) -> Fitness:
@@ -125,6 +128,7 @@ class Handover:
             lagging_looks = lagging_looks + 1 if fresher else 0
             cut_off_looks = cut_off_looks + 1 if connected else 0
             if fresher and fresher.is_urgent and lagging_looks >= LOOKS_TO_BE_SURE:
+                self._has_a_try_left = self._host.now() >= self._may_lag_until
                 self._may_lag_until = self._host.now() + PATIENT_FOR_S
                 return fresher
             if cut_off_looks == 1:
@@ -144,7 +148,9 @@ class Handover:
 
     def _own(self) -> Fitness:
         stood_down = self._host.now() < self._may_lag_until
-        return replace(self._fitness(), stood_down=stood_down, name=self._host.name)
+        return replace(
+            self._fitness(), stood_down=stood_down, name=self._host.name, has_a_try_left=self._has_a_try_left
+        )
 
     async def _ask(self, request: Message, reply: type[Message]) -> list[Packet]:
         async def ask(caller: Caller) -> Packet | None:
@@ -171,8 +177,12 @@ def _fresher(own: Fitness, others: list[Fitness]) -> _Fitter | None:
 
 
 def _better_connected(own: Fitness, others: list[Fitness]) -> _Fitter | None:
-    """Fresh counts come first, so a node that would hand the lease back for their sake does not get it."""
+    """Fresh counts come first, so a node that would hand the lease back for their sake does not get it.
+
+    Only leading shows whether it would. So one that has stood down gets one more try.
+    """
     limit_s = max(HAND_OVER_AT_S, own.age_s + CLEARLY_FRESHER_S)
-    able = [it for it in others if it.sight >= own.sight and it.age_s <= limit_s and not it.stood_down]
+    fresh = (it for it in others if it.sight >= own.sight and it.age_s <= limit_s)
+    able = [it for it in fresh if it.has_a_try_left or not it.stood_down]
     best = max(able, key=lambda it: it.paths, default=own)
     return _Fitter(best.name, "reaches a peer that this node does not") if best.paths > own.paths else None
