@@ -1,5 +1,6 @@
 """The fold, as a pure function of records and the map."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -8,12 +9,12 @@ from hypothesis import strategies as st
 
 from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import CHUNK_SLICES, EpochEntries
-from beamloop.ledger.counting.epoch_join import EpochJoin
+from beamloop.ledger.counting.epoch_join import OLDER_PAGES_A_FOLD, EpochJoin
 from beamloop.ledger.counting.rules import row_rank
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import OUTCOME, BatchId, Kind, Status, outcome_rank
-from tests.ledger.hutch import READER, frame_records, outcome_records
+from tests.ledger.hutch import READER, frame_records, is_hit, outcome_records
 
 GRID = Grid.at(100)
 
@@ -160,3 +161,37 @@ def test_a_checkpoint_of_a_long_epoch_renews_only_the_slices_that_changed():
     assert [old is new for old, new in zip(first.slices, second.slices, strict=False)] == [False, True, False]
     restored = EpochEntries.restored(second, GRID, join.pages)
     assert (restored.slices == epoch_entries.slices).all() and restored.totals == epoch_entries.totals
+
+
+def test_a_brief_fold_takes_the_newest_frames_and_a_few_other_pages_and_later_ones_take_the_rest():
+    frames = np.arange(10 * GRID.window_frames)
+    batches = frame_records(frames), outcome_records(frames[is_hit(frames)])
+    whole, brief = (
+        join_of([epoch(0, 0)], mark(len(frames)), *batches),
+        join_of([epoch(0, 0)], mark(len(frames))),
+    )
+    for sequence, records in enumerate(batches):
+        brief.take(BatchId(7, sequence), records)
+    brief.fold(1, older_pages=0)
+    [entries], folds = brief.entries_by_epoch, 0
+    assert (entries.included, entries.full_until, entries.totals["refined"]) == (
+        GRID.window_frames,
+        len(frames),
+        0,
+    )
+    while brief.has_more:
+        assert brief.waits_for_pages() and brief.unfolded()
+        assert len({index // GRID.window_slices for index in brief.fold(1)[0]}) <= OLDER_PAGES_A_FOLD
+        folds += 1
+    assert folds == math.ceil(19 / OLDER_PAGES_A_FOLD) and not brief.unfolded()
+    assert entries.slices.tobytes() == whole.entries_by_epoch[0].slices.tobytes()
+
+
+def test_a_page_that_is_being_saved_stays_as_it_was_while_counting_goes_on():
+    join = join_of([epoch(0, 0)], mark(50), frame_records(np.arange(20)))
+    saving = join.pages.begin_saving()
+    before = {key: page.tobytes() for key, page in saving.items()}
+    take(join, frame_records(np.arange(20, 50)))
+    assert {key: page.tobytes() for key, page in saving.items()} == before
+    join.pages.end_saving(saved=True)
+    assert np.count_nonzero(join.pages.begin_saving()[0, 0]["marks"]) == 50

@@ -57,3 +57,15 @@ def test_the_newest_run_and_a_backlog_do_not_wait_for_each_other():
 
     assert {run for run, _ in play(story)} == set(range(RUNS + 1))
     assert len(waits_s) > 1400 and max(waits_s) < 3 * SAVE_S
+
+
+def test_an_outcome_that_may_wait_less_is_saved_sooner_and_takes_the_held_ones_along():
+    saved = []
+
+    async def story(saver):
+        await asyncio.sleep(100)
+        for may_wait_s in (5.0, 0.1):
+            saver.add(one_outcome(RUNS), may_wait_s, partial(saved.append, may_wait_s))
+        await asyncio.sleep(0.1 + 2 * SAVE_S)
+
+    assert play(story)[-1] == (RUNS, 2) and saved == [5.0, 0.1]

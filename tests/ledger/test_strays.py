@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 
 from beamloop.ledger.counting import epoch_join, strays
+from beamloop.ledger.counting.capture_clock import Place
 from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
+from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import RATE_HZ, Hutch, frame_records
 from tests.ledger.test_join import epoch, join_of, mark
 
@@ -110,3 +112,13 @@ def test_frames_that_the_map_has_passed_name_their_lane_and_spare_their_neighbou
     counted = join_of([epoch(0, 100)], mark(150), old_run, early)
     assert counted.entries_by_epoch[0].included == 50
     assert "lane 2, lane 3 sent 140 frames" in counted.aside.alarm_passed()
+
+
+def test_strays_are_not_read_again_with_the_new_frames_that_they_came_with():
+    counted = join_of([epoch(0, 0)], mark(10))
+    counted.take(BatchId(7, 0), from_lane(1, np.arange(10, 20)))
+    counted.take(BatchId(7, 1), from_lane(5, 10**9 + np.arange(1000), hit=True))
+    counted.fold()
+    counted.apply_map([], mark(20))
+    assert list(counted.take_reached(BatchSet())) == [BatchId(7, 0)]
+    assert "lane 5 sent 1,000 frames" in counted.alarm_ahead(Place(1, 10_000))

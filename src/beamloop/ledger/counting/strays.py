@@ -21,6 +21,7 @@ MAX_AHEAD_PARCELS = 512  # Each is looked at in every fold.
 # For one stream in one group. Beyond it the older ranges are joined, since counting a batch again is harmless.
 MAX_RANGES = 512
 LANES_NAMED = 4
+PARTING_FRAMES = 1 << 20  # No frames of one stream lie so far apart.
 
 
 class Group(msgspec.Struct):
@@ -107,14 +108,21 @@ class Strays(msgspec.Struct):
         )
 
     def _set_aside(self, parcel: BatchGroup, frontier: Place) -> None:
-        first = parcel.first
+        """Strays part from the new frames that they came with. Or both would be read again, over and over."""
+        frames = parcel.rows["frame"][parcel.waiting]
+        cuts = np.flatnonzero(np.diff(frames) > PARTING_FRAMES)[:1] + 1
+        for places in np.split(parcel.waiting, cuts):
+            self._add_to_group(parcel, places, frontier)
+
+    def _add_to_group(self, parcel: BatchGroup, places: Table, frontier: Place) -> None:
+        first = Place(parcel.run, int(parcel.rows["frame"][places[0]]))
         frames_ahead = first.frame - frontier.frame if first.run == frontier.run else 0
         distance = (first.run - frontier.run).bit_length(), frames_ahead.bit_length()
         if (group := next((it for it in self.groups if it.distance == distance), None)) is None:
             self.groups.append(group := Group(distance, first))
         group.first = min(group.first, first)
-        _add(group.lanes, _lanes_of(parcel.kind, parcel.rows[parcel.waiting]))
-        _add_batches(group.batches, parcel, parcel.waiting)
+        _add(group.lanes, _lanes_of(parcel.kind, parcel.rows[places]))
+        _add_batches(group.batches, parcel, places)
 
 
 def _add_batches(batches: BatchSet, parcel: BatchGroup, chosen: Table) -> None:
