@@ -108,6 +108,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3041](N3041-conditions-that-stay.md) | `api/conditions::a_loss_that_has_been_acknowledged_asks_for_no_more_action` |
 | [N3042](N3042-noise-as-hits.md) | `api/conditions::a_threshold_that_makes_hits_of_noise_needs_attention` |
 | [N3211](N3211-the-demo-cannot-show-jet-off.md) | `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` |
-| [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::faulty_pixels_below_zero_lift_no_others` |
+| [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::many_faulty_pixels_lift_no_small_module_in_faint_light` |
 | [N3554](N3554-a-shadow-passed-for-a-fall.md) | `science/drifted_pedestal::whole_photons_of_a_module_s_drift_are_taken_off_and_flagged` |
 | [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | `api/losses::a_loss_that_release_0_7_0_told_in_full_stays_acknowledged` |

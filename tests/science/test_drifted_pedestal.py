@@ -240,27 +240,37 @@ def test_counts_that_vary_a_little_less_than_poisson_s_lose_no_photon(background
 
 
 LONE = tiled_geometry((257, 515), 0.1, 100, PHOTON_EV, (1, 1))
-too_many = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="They pass for the module's lowest level."
-)
 
 
-@pytest.mark.parametrize(
-    ("geometry", "background", "share"),
-    [
-        (LARGE, 10, 0.01),
-        (LONE, 5, 0.03),
-        (LONE, 10, 0.01),
-        (LONE, 10, 0.03),
-        pytest.param(LARGE, 5, 0.03, marks=too_many),
-        pytest.param(LARGE, 10, 0.03, marks=too_many),
-    ],
-)
-def test_faulty_pixels_below_zero_lift_no_others(geometry, background, share):
+@pytest.mark.parametrize("value", [-1, -1.5, -2.3])
+@pytest.mark.parametrize("share", [0.003, 0.01, 0.03])
+@pytest.mark.parametrize("background", [5, 10, 20])
+@pytest.mark.parametrize("geometry", [LARGE, LONE], ids=["modules", "lone"])
+def test_faulty_pixels_below_zero_lift_no_others(geometry, background, share, value):
     rng = np.random.default_rng(0)
     photons, is_faulty = (
         hit(rng, np.full(geometry.shape, float(background))),
         rng.random(geometry.shape) < share,
     )
-    records = reduced(rng, [np.where(is_faulty, -1.5, photons)], (0,) * 4, geometry)
+    records = reduced(rng, [np.where(is_faulty, value, photons)], (0,) * 4, geometry)
     assert np.array_equal(decompress(records.bulk, geometry.shape)[~is_faulty], photons[~is_faulty])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="So small a sample fits a fall by one photon too."
+)
+def test_many_faulty_pixels_lift_no_small_module_in_faint_light():
+    rng = np.random.default_rng(0)
+    for _ in range(30):
+        photons, is_faulty = hit(rng, np.full(MODULES.shape, 3.0)), rng.random(MODULES.shape) < 0.03
+        records = reduced(rng, [np.where(is_faulty, -1, photons)], (0,) * 4)
+        assert np.array_equal(decompress(records.bulk, MODULES.shape)[~is_faulty], photons[~is_faulty])
+
+
+@pytest.mark.parametrize("background", [3, 7])
+@pytest.mark.parametrize("geometry", [LARGE, LONE], ids=["modules", "lone"])
+def test_the_empty_pixels_of_a_shadow_show_a_fall_and_are_not_taken_for_faulty_ones(geometry, background):
+    rng = np.random.default_rng(0)
+    photons = hit(rng, background * np.where(np.indices(geometry.shape)[1] % 64 < 5, 0.02, 1))
+    records = reduced(rng, [photons], (-1, 0, 0, 0), geometry)
+    assert np.array_equal(decompress(records.bulk, geometry.shape), photons)

@@ -50,7 +50,7 @@ from beamloop.science.reduction.photons import (
     to_photons,
     unmasked_photons,
 )
-from beamloop.science.reduction.quantised_calibration import FRACTION_BITS, Rough
+from beamloop.science.reduction.quantised_calibration import FRACTION_BITS, HAS_WILD, Rough
 
 MASKED = -(2**31)
 """The value of a pixel that was masked, saturated or flagged. Noise makes other small negative counts normal."""
@@ -143,7 +143,10 @@ def count_photons(
         _count_roughly(words, rough, first, bounds, lift, codes[first - start :], is_unsure)
         n_unsure = 0
         for vector in range(0, len(words) // WORDS, WORDS):
-            doubts = load_words(is_unsure, vector) | load_words(rough.has_wild, first // WORDS + vector)
+            doubts = (
+                load_words(is_unsure, vector)
+                | load_words(rough.vector_gains, first // WORDS + vector) & HAS_WILD
+            )
             unsure = bits(doubts != 0) & (1 << min(len(words) // WORDS - vector, WORDS)) - 1
             while unsure:
                 pixel, unsure = first + (vector + lowest_bit(unsure)) * WORDS, unsure & unsure - 1
@@ -223,14 +226,13 @@ def _narrow(
     )
     n_unsure = 0
     for pixel in range(first, end, WORDS):
-        prefetch_once(counts, pixel - first + _CHUNK)
-        prefetch_once(counts, pixel - first + _CHUNK + WIDTH)
+        prefetch(counts, pixel - first + _CHUNK)
+        prefetch(counts, pixel - first + _CHUNK + WIDTH)
         prefetch(rough.pedestal, pixel + _CHUNK)
-        prefetch(rough.gain, pixel + _CHUNK)
         value = load_narrowed(counts, pixel - first)
         known = (load_words(rough.pedestal, pixel) != 0) & (value >= least)
         store(band.codes, pixel - start, where(known, value, MASKED_CODE))
-        if bits(((value > most) & known) | (load_words(rough.gain, pixel) != 1)):
+        if bits((value > most) & known) or rough.vector_gains[np.uint64(pixel) // np.uint64(WORDS)]:
             band.unsure_at[np.uint64(n_unsure)], n_unsure = pixel, n_unsure + 1
     return n_unsure
 

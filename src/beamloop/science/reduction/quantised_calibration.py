@@ -17,6 +17,7 @@ from beamloop.science.reduction.shared_tables import shared
 Array = npt.NDArray[Any]
 
 FRACTION_BITS = 7  # Of a number of photons in a 16-bit lane.
+HAS_WILD = 2
 
 _COARSEST_STEP_PHOTONS = 0.2
 _WILD = 0.0005  # The share of pixels, at each end of a constant's range, that need no code.
@@ -32,7 +33,9 @@ class Rough(NamedTuple):
     pedestal_error: float  # The most that a code is off, in photons.
     # In photons an ADU, times 2 ** (16 + FRACTION_BITS - shift). Code 0: use the exact constants.
     gain: Array
-    has_wild: Array  # For each vector of pixels, 1 if it has that code.
+    vector_gains: (
+        Array  # For each vector of pixels: `HAS_WILD` if one has that code, or 0 if all have code 1.
+    )
     gain_origin: int
     gain_step: int
     gain_error: float  # Likewise, for each photon.
@@ -72,6 +75,7 @@ def rough_constants(
     gain_codes[pedestal_codes == 0] = 0
     coded = gain_codes[:-WORDS] > 0
     gain_codes[:-WORDS][~usable] = 1
+    kinds = np.where(gain_codes == 0, np.uint8(HAS_WILD), gain_codes > 1)[:-WORDS]
     return Rough(
         pedestal=keep(pedestal_codes),
         pedestal_origin=float(low - step),
@@ -81,9 +85,7 @@ def rough_constants(
             (low - step + step * pedestal_codes[:-WORDS].astype(np.float32) - pedestal) * scale, coded
         ),
         gain=keep(gain_codes),
-        has_wild=np.pad(
-            np.logical_or.reduceat(gain_codes[:-WORDS] == 0, np.arange(0, len(scale), WORDS)), (0, WORDS)
-        ).view(np.uint8),
+        vector_gains=np.pad(np.bitwise_or.reduceat(kinds, np.arange(0, len(kinds), WORDS)), (0, WORDS)),
         gain_origin=gain_origin,
         gain_step=gain_step,
         gain_error=_worst(

@@ -25,7 +25,7 @@ from beamloop.science.compile.simd import (
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, Background, fit_profile, pooled
 from beamloop.science.reduction.peaks.photon_noise import SURE_ERRORS, mean_less_variance, module_blocks
 from beamloop.science.reduction.peaks.plan import Plan, of_slots
-from beamloop.science.reduction.photons import Array, Conversion, Raw
+from beamloop.science.reduction.photons import Array, Conversion, Raw, raw_lanes, to_photons
 from beamloop.science.screening.screening import DRIFT_PHOTONS
 
 _SAMPLES, _SAMPLES_A_MODULE, _LEAST_SAMPLES = 4096, 384, 128
@@ -38,6 +38,8 @@ _MOST_PHOTONS = 24  # But a module with too few such pixels must use brighter on
 _CLEAR_EDGE = 0.12  # With this share of a module's pixels at the lowest level, that level is plain to see.
 _STRAYS = 0.02  # No more of them lie below a pedestal that has risen.
 _LEAST_NEGATIVE = 4  # Fewer samples below zero may be faulty pixels.
+_MOST_LOOKED_AT = 64  # Of the pixels at a module's lowest level, for the light beside them.
+_GRAINY = 1.5  # Speckle and powder rings change the number of empty pixels by up to this factor.
 _LIKELY_ERRORS = 3.5  # They are enough to say which way a drift went that is beyond doubt itself.
 _STEEP = (
     0.4  # Light that leaves under `_SPILL` of the pixels empty leaves far fewer than this with one photon.
@@ -49,6 +51,7 @@ class ModuleSamples(NamedTuple):
     counts: Array  # How many of those each module has.
     photons: Array  # Room for one module's.
     module: Array  # Of each place in the background's sample, or -1.
+    pixel: Array  # Likewise.
     blocks: Array  # See `module_blocks`.
 
 
@@ -60,7 +63,9 @@ def module_samples(plan: Plan, n_modules: int) -> ModuleSamples:
     for number, own in enumerate(slots):
         first = np.flatnonzero(module == number)[:width]
         own[: len(first)], counts[number] = first, len(first)
-    return ModuleSamples(slots, counts, np.zeros(width, np.float32), module, module_blocks(plan, n_modules))
+    return ModuleSamples(
+        slots, counts, np.zeros(width, np.float32), module, plan.slot_pixel, module_blocks(plan, n_modules)
+    )
 
 
 @step()
@@ -142,12 +147,9 @@ def _photons_by_noise(
     if whole > 0:
         return whole if _count_below(photons, drift + whole - 0.5) < _STRAYS * count else 0.0
     # Faint spots and powder rings add to the variance too, but they make no counts below zero.
-    # Faulty pixels do, but unlike light they do not grow commoner from the lowest count to the next.
-    lowest, two_lowest = (
-        _count_below(photons, drift + whole + 0.5),
-        _count_below(photons, drift + whole + 1.5),
-    )
-    if _goes_below(photons, drift + whole + 1) and two_lowest > 2 * lowest:
+    if _goes_below(photons, drift + whole + 1) and _is_no_light(
+        frame, conversion, background, modules, module, offset + drift + whole
+    ):
         return float(whole)
     # A shadow darkens a module too. So darkness only tells which way a drift went that the phase has shown.
     may_round_down = len(modules.slots) > 1 and whole == -1 and abs(offset + drift) > DRIFT_PHOTONS
@@ -170,6 +172,38 @@ def _goes_below(photons: Array, zero: float) -> bool:
     """Whether more values lie under this level than noise and faulty pixels explain."""
     negative = _count_below(photons, zero - 0.5)
     return bool(negative >= max(_SPILL * _count_below(photons, zero + 0.5), _LEAST_NEGATIVE))
+
+
+@step()
+def _is_no_light(
+    frame: Raw,
+    conversion: Conversion,
+    background: Background,
+    modules: ModuleSamples,
+    module: int,
+    zero: float,
+) -> bool:
+    """Whether the module's pixels at this level and below have no photon, and are not just faulty.
+
+    Those of a shadow lie together. Elsewhere, by Poisson's law, the pixels with one photon outnumber the empty ones by
+    the mean light beside those. Faulty pixels lie alone in the midst of light, and are far more or fewer than that.
+    """
+    slots, below, none, one, n_together = modules.slots[module, : modules.counts[module]], 0, 0, 0, 0
+    light, n_beside = filled(0), filled(0)
+    for slot in slots:
+        photons = background.samples[slot] - zero
+        below, none, one = below + (photons < -0.5), none + (photons < 0.5), one + (0.5 <= photons < 1.5)
+        if photons < 0.5 and none <= _MOST_LOOKED_AT:
+            first = modules.pixel[slot] - 1
+            beside = to_photons(raw_lanes(frame, first), conversion, first) - np.float32(zero)
+            known = (magnitude(places() - 1) == 1) & (beside < 2 * _MOST_PHOTONS)
+            light, n_beside = light + where(known, beside, 0), n_beside + where(known, 1, 0)
+            n_together += bits(known & (beside < 0.5)) != 0
+    if none >= _CLEAR_EDGE * len(slots) or 2 * n_together > min(none, _MOST_LOOKED_AT):
+        return True
+    empty = one * total(n_beside) / max(total(light), 1.0)
+    chance = 2 * math.sqrt(empty)
+    return bool(none <= _GRAINY * empty + chance and none - below >= empty / _GRAINY - chance)
 
 
 @step()
@@ -208,6 +242,12 @@ def level_modules(
                 photons = modules.photons
                 _gather_module(background, modules, module, offset, photons)
             drift, doubt = _drift_by_lowest(photons)
+            while drift < -0.5 and not _is_no_light(
+                frame, conversion, background, modules, module, offset + drift
+            ):
+                # It may also have fallen further, to a level that only the larger sample shows.
+                drift, photons = drift + 1, modules.photons
+                _gather_module(background, modules, module, offset, photons)
             if doubt:
                 drift += _photons_by_noise(
                     frame, conversion, background, modules, module, offset, photons, drift

@@ -119,23 +119,27 @@ def sift_band(
     # Values over this have switched gain, or are too high for 15 bits.
     ceiling = min(float(conversion.highest), rough.pedestal_origin + HIGHEST_LIMIT if in_words else np.inf)
     for first in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows), 2):
-        pair, may_need_mending = (first, min(first + 1, rows - 1)), in_words
+        pair, needs_mending = (first, min(first + 1, rows - 1)), False
         if not in_words:
             for row in range(first, pair[1] + 1):
                 highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row & 3])
-                may_need_mending |= bits(highest > ceiling) != 0
+                needs_mending |= bits(highest > ceiling) != 0
             n_suspects = _suspect_all(sieve)
         elif len(frame.wide):  # Each kind of frame gets a loop of its own.
-            n_suspects = _sift_words(frame, conversion, rough, plan, pair, int(ceiling), sieve, True)
+            n_suspects, needs_mending = _sift_words(
+                frame, conversion, rough, plan, pair, ceiling, sieve, True
+            )
         else:
-            n_suspects = _sift_words(frame, conversion, rough, plan, pair, int(ceiling), sieve, False)
-        suspects, mended = sieve.suspects[:n_suspects], False
+            n_suspects, needs_mending = _sift_words(
+                frame, conversion, rough, plan, pair, ceiling, sieve, False
+            )
+        suspects = sieve.suspects[:n_suspects]
         for row in range(first, pair[1] + 1 if n_suspects else 0):
-            if may_need_mending:
+            if needs_mending:
                 factor, own = units * rough.photons_per_adu, sieve.units[row & 3]
-                mended |= _mend(frame, row * columns, columns, suspects, conversion, ceiling, factor, own)
+                _mend(frame, row * columns, columns, suspects, conversion, ceiling, factor, own)
             if row >= 2:  # A mended pixel also changes the first sums of the next vector.
-                count = _mark(row, suspects, int(mended), sieve, count)
+                count = _mark(row, suspects, int(needs_mending), sieve, count)
     return count
 
 
@@ -179,11 +183,11 @@ def _sift_words(
     rough: Rough,
     plan: Plan,
     pair: tuple[int, int],
-    ceiling: int,
+    ceiling: float,
     sieve: Sieve,
     wide: bool,
-) -> int:
-    """Fill in the `units` of these two rows. Returns how many `suspects` it has listed.
+) -> tuple[int, bool]:
+    """Fill in the `units` of these two rows. Returns how many `suspects` it has listed, and if one needs mending.
 
     Those are the vectors with a sum that may be over its limit, or with a value that is over the `ceiling`.
     """
@@ -197,8 +201,8 @@ def _sift_words(
         values = _padded(frame.words, starts, sieve.last_words)
     codes = rough.pedestal[plan.code_start[upper] :], rough.pedestal[plan.code_start[lower] :]
     lowest, ahead = math.ceil(conversion.lowest), max(_AHEAD, 2 * columns)
-    highest = filled_words(ceiling if wide else max(ceiling + 1 - lowest, 0))
-    limits, before, n_suspects = sieve.limits, filled_words(0), 0
+    highest = filled_words(int(ceiling if wide else max(ceiling + 1 - lowest, 0)))
+    limits, before, n_suspects, needs_mending = sieve.limits, filled_words(0), 0, False
     for column in range(0, len(limits), WORDS):
         prefetch(codes[0], ahead + 2 * column)
         third, one = _in_units(values[0], counts[0], codes[0], column, ahead, lowest, rough, wide)
@@ -208,9 +212,11 @@ def _sift_words(
         first, second = load_words(units[upper - 2 & 3], column), load_words(units[upper - 1 & 3], column)
         down = second + third + greatest(first, fourth)
         over, before = ones_where(_across(before, down) > load_words(limits, column)), down
-        if any_set(over | excess(unsigned_greatest(one, other), highest)):
+        beyond = excess(unsigned_greatest(one, other), highest)
+        if any_set(over | beyond):
+            needs_mending |= any_set(beyond)
             sieve.suspects[np.uint64(n_suspects)], n_suspects = column, n_suspects + 1
-    return n_suspects
+    return n_suspects, needs_mending
 
 
 @step(forceinline=True)
@@ -231,8 +237,8 @@ def _in_units(
     code = load_words(codes, column)
     is_usable = code if np.iinfo(codes.dtype).max <= _SATURATED else unsigned_least(code, filled_words(1))
     if wide:
-        prefetch_once(counts, ahead + column)
-        prefetch_once(counts, ahead + column + WIDTH)
+        prefetch(counts, ahead + column)
+        prefetch(counts, ahead + column + WIDTH)
         value = load_narrowed(counts, column)
         value = where_positive(where(value < min(max(lowest, -_SATURATED), _SATURATED), 0, value), is_usable)
         return value, value
@@ -316,9 +322,8 @@ def _mend(
     ceiling: float,
     factor: float,
     units: Array,
-) -> bool:
-    """Where the rough constants do not apply, put in what the first stage would have given. Says if it had to."""
-    mended = False
+) -> None:
+    """Where the rough constants do not apply, put in what the first stage would have given."""
     for suspect in suspects:
         for column in range(suspect, min(suspect + WORDS, columns), WIDTH):
             pixel = start + column
@@ -326,7 +331,6 @@ def _mend(
             flagged = (value < conversion.lowest) | (value > _highest_count(conversion))
             if bits(flagged):
                 store(units, column, where(flagged, 0, load(units, column)))
-                mended = True
             beyond = (value > ceiling) & (value <= _highest_count(conversion))
             if bits(beyond):
                 prefetch_constants(conversion, pixel + columns)  # Such pixels come in patches.
@@ -334,8 +338,6 @@ def _mend(
                 adu = to_photons(value, conversion, pixel) / load_clipped(conversion.scale, pixel)
                 exact = where(adu == adu, _clamped(adu * factor), 0)
                 store(units, column, where(beyond, exact, load(units, column)))
-                mended = True
-    return mended
 
 
 @step(forceinline=True)
