@@ -82,29 +82,32 @@ class _Workspace(NamedTuple):
     regions: Regions
 
 
-def _new_workspace(geometry: Geometry, plan: Plan, n_modules: int) -> _Workspace:
+def _new_workspace(plan: Plan, neighbours: Array, modules: ModuleSamples, regions: Regions) -> _Workspace:
+    """It shares the tables among these, which take as long to make as several hits do to reduce."""
     scan, sieve = new_scan(plan)
     return _Workspace(
         new_background(len(plan.bin_share), len(plan.lines)),
         scan,
         sieve,
         new_patch(),
-        np.zeros(2 * len(scan.place) + 4 * MAX_PEAKS, FOUND),  # Pages that stay unused cost nothing.
-        neighbours_in_sample(plan),
+        np.empty(2 * len(scan.place) + 4 * MAX_PEAKS, FOUND),  # Pages that stay unused cost nothing.
+        neighbours,
         new_boxes(plan),
         new_surroundings(plan),
         new_scan(plan)[0],
         new_blocks(),
-        module_samples(plan, n_modules),
-        tiles_of(plan, of_slots(geometry.panel_map, plan)),
+        modules._replace(photons=modules.photons.copy()),
+        Regions(regions.region, *(it.copy() for it in regions[1:])),
     )
 
 
 class PeakFinder:
     def __init__(self, geometry: Geometry, converter: Converter, modules: Array, false_peaks: float) -> None:
         """`modules`: each pixel's. `false_peaks`: how many peaks photon noise may give in a frame, on average."""
-        self._geometry, self._converter, self._n_modules = geometry, converter, int(modules.max()) + 1
-        self._plan = make_plan(geometry, converter, modules)
+        self._converter, self._n_modules = converter, int(modules.max()) + 1
+        self._plan = plan = make_plan(geometry, converter, modules)
+        regions = tiles_of(plan, of_slots(geometry.panel_map, plan))
+        self._of_the_sample = neighbours_in_sample(plan), module_samples(plan, self._n_modules), regions
         self.pedestal_tracker = PedestalTracker(converter, self._plan)
         self._sigmas = self._sigmas_for(false_peaks)
         self._conversions: _Conversions = {}
@@ -168,7 +171,7 @@ class PeakFinder:
         self, frames: Raw, tables: _Tables, rows: Table, *, measures: bool, searches: bool
     ) -> tuple[Table, Array, Array]:
         if (work := getattr(self._thread, "work", None)) is None:
-            work = self._thread.work = _new_workspace(self._geometry, self._plan, self._n_modules)
+            work = self._thread.work = _new_workspace(self._plan, *self._of_the_sample)
         parts, done, drifts = [], 0, np.zeros((len(rows), self._n_modules), np.float32)
         lights = np.zeros(len(rows), LIGHT)
         while done < len(rows):
