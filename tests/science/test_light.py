@@ -40,7 +40,7 @@ def is_dark(records):
     """For the live view, and for a tune."""
     rows, rings = records.rows, RecentRings(100)
     rows["monitor"] = np.nan
-    rings.note(records)
+    rings.note(records.run, rows)
     return diagnose(rows, rows, 15, 0.1, sees_ring=True)[0] == "dark", rings.of(1, 0, 100).dark
 
 
