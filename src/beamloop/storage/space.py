@@ -80,10 +80,10 @@ class Space:
 
     @property
     def room_for_spares_bytes(self) -> int:
-        """What trimmed files may take while they wait to be written over. Nothing, once room is getting short."""
+        """What trimmed files may take while they wait to be written over. They never take the reserve."""
         if self._was_refused or self._refused_at_bytes:
             return 0
-        return min(max(self.room_bytes - 2 * self.reserve_bytes, 0) // 2, MAX_SPARES_BYTES)
+        return min(max(self.room_bytes - self.reserve_bytes, 0), MAX_SPARES_BYTES)
 
     @property
     def writable_bytes(self) -> int:
