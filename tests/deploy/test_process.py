@@ -65,6 +65,18 @@ def test_an_edge_node_runs_ahead_of_its_own_reducers():
     assert node <= reducer == max(os.nice(0), 0) and policy == os.SCHED_BATCH
 
 
+def test_a_ledgers_loop_runs_as_far_ahead_as_an_edge_node_and_its_children_do_not():
+    script = (
+        "import os; from beamloop.deploy.process import tune_for; tune_for(%r);"
+        "print(os.nice(0), flush=True); os.system('nice')"
+    )
+    (edge, _), (ledger, child) = (
+        map(int, subprocess.check_output([sys.executable, "-c", script % it]).split())
+        for it in ("edge", "ledger")
+    )
+    assert ledger == edge and child == max(os.nice(0), 0)
+
+
 def test_the_agent_and_the_store_do_not_wait_behind_an_edge_node():
     script = "import os; from beamloop.deploy.process import tune_for; tune_for(%r); print(os.nice(0))"
     edge, agent, store = (

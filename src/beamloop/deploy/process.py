@@ -96,6 +96,9 @@ def tune_for(role: str) -> None:
     # Reducers may fill every core. They wait for the edge node's answers, and Stop must wait for neither.
     if role in ("edge", "agent", "store"):
         run_ahead()
+    # Each wait of a commit counts several times in a result's age. The ledger's other work keeps its place.
+    if role == "ledger":
+        run_ahead(alone=True)
     if role == "worker":
         os.nice(max(WORKER_NICENESS - os.nice(0), 0))
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.

@@ -21,6 +21,7 @@ _SCHED_SETATTR = {
     "aarch64": 274,
     "ppc64le": 355,
 }  # Python and older C libraries lack this call.
+_RESET_ON_FORK = 1
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _pread = ctypes.PyDLL(None).pread  # It keeps the GIL, which would take far longer to win back.
 _pread.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
@@ -68,13 +69,14 @@ def timing_device(function: Callable[..., T], *arguments: Any) -> tuple[T, float
     return function(*arguments), _own.device_s - before_s
 
 
-def run_ahead() -> None:
-    """For a process that others wait for, and that works in short bursts. Threads that it starts later do the same.
+def run_ahead(*, alone: bool = False) -> None:
+    """For a process that others wait for, and that works in short bursts.
 
+    The threads and processes that it starts later do the same, unless it runs ahead `alone`.
     With a short slice, Linux 6.12 and later lets a thread that wakes take a core at once, and that needs no privilege.
     The niceness does, and is left alone without it. journal/the-node-s-latency.md has what each gains.
     """
-    _schedule(os.SCHED_OTHER, os.nice(0), SHORT_SLICE_S)
+    _schedule(os.SCHED_OTHER, os.nice(0), SHORT_SLICE_S, _RESET_ON_FORK * alone)
     with suppress(PermissionError):
         os.nice(0 if os.nice(0) else AHEAD_NICENESS)  # An operator's own choice stays.
 
@@ -84,8 +86,8 @@ def run_in_bulk() -> None:
     _schedule(os.SCHED_BATCH, max(os.nice(0), 0), 0.0)
 
 
-def _schedule(policy: int, niceness: int, slice_s: float) -> None:
+def _schedule(policy: int, niceness: int, slice_s: float, flags: int = 0) -> None:
     """Of the calling thread. A slice of 0 is the kernel's own. A refusal changes nothing, and costs only speed."""
     if number := _SCHED_SETATTR.get(platform.machine()):
-        fields = _SCHED_ATTR.size, policy, 0, niceness, 0, round(slice_s * 1e9), 0, 0
+        fields = _SCHED_ATTR.size, policy, flags, niceness, 0, round(slice_s * 1e9), 0, 0
         ctypes.CDLL(None).syscall(number, 0, _SCHED_ATTR.pack(*fields), 0)
