@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 # Of the time, unless a verdict is awaited. Whatever slows the ledger lengthens a round, and so the pause after it.
 BUSY_SHARE = 0.5
+GIVING_WAY_S = 0.2  # That pause is so much longer while a lane on this machine lacks processor time.
 ROUND_S = 0.03  # A round takes on about this much work.
 LOOK_EVERY_S = 0.02
 VECTORS_WITHIN_S = 0.5
@@ -113,6 +114,7 @@ class HutchIndexing:
                     self.cost_s += (min(max(busy_s / len(hits), 1e-4), ROUND_S) - self.cost_s) / 4
                     self.hits, self.trouble = self.hits + len(hits), ""
                     pause_s = busy_s * (1 / BUSY_SHARE - 1) or LOOK_EVERY_S
+                    pause_s += GIVING_WAY_S * self._host.cores_are_claimed()
                     if self._review.is_awaited(chosen[0]):
                         pause_s = 0.0
             await asyncio.sleep(pause_s)
