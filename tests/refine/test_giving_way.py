@@ -8,7 +8,7 @@ import pytest
 from beamloop.net import core_claims
 from beamloop.net.core_claims import CLAIM_LASTS_S, CoreClaims
 from beamloop.refine.protocol import Priority
-from beamloop.refine.slots import TRICKLE_EVERY_S, URGENT_PROCESSOR_S
+from beamloop.refine.slots import MOST_GIVEN_S, TRICKLE_EVERY_S, URGENT_PROCESSOR_S
 from tests.refine.test_brokers_and_workers import Site
 
 BACKFILL, URGENT = range(3000), range(5000, 5600)
@@ -52,6 +52,18 @@ def test_a_worker_on_another_machine_takes_the_backfill_of_one_that_gives_way():
         claiming = asyncio.create_task(keep_claiming(site.world.hosts["worker0"], 12))
         site.submit(BACKFILL)
         assert await site.answered(BACKFILL) < 11
+        await claiming
+
+    site.run(story)
+
+
+def test_backfill_ends_on_a_machine_whose_lane_never_catches_up():
+    site = Site(workers=1, slots=4)
+
+    async def story():
+        claiming = asyncio.create_task(keep_claiming(site.world.hosts["worker0"], 45))
+        site.submit(BACKFILL)
+        assert MOST_GIVEN_S + 10 < await site.answered(BACKFILL) < 45
         await claiming
 
     site.run(story)

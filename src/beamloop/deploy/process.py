@@ -36,8 +36,8 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -3, -4, -8
 _ORDERLY_EXIT_S = 3
-# Hits can wait to be indexed, and results cannot. On a full machine, seventy of a worker's threads weigh as one other.
-WORKER_NICENESS = 19
+# Hits can wait to be indexed, and results cannot. On a full machine, thirty of a worker's threads weigh as one other.
+WORKER_NICENESS = 15
 # While a thread rewrites a segment, the loop waits this long after each system call. Python's own is 5 ms.
 _GIL_TURN_S = 0.001
 

@@ -6,7 +6,8 @@ overrun badly, it steps aside: it goes on until its time limit, but no longer co
 block the worker. At most `max(slots, 8)` tries stand aside at once.
 
 While a lane on the machine claims its cores, hits only trickle, but for the first that a verdict waits for. They can
-be indexed later, and the lane's frames cannot.
+be indexed later, and the lane's frames cannot. On a machine that is too small for good, the worker takes turns with
+the lane, so that results still become final.
 """
 
 import math
@@ -23,6 +24,7 @@ _LEAST_ASIDE = 8
 TRICKLE_EVERY_S = 1.0  # Or as often as one hit takes. A worker that answered nothing would be called stuck.
 # Urgent hits may take so much processor time before they trickle too, and again after such a time without any.
 URGENT_PROCESSOR_S, URGENT_PAUSE_S = 0.15, 0.5
+MOST_GIVEN_S = 20.0  # A worker gives way for at most so much longer than it has lately worked.
 _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
 
@@ -40,13 +42,19 @@ class Slots:
         self._timed = 0
         self._giving_way = False
         self._trickled_at = self._urgent_at = -math.inf
-        self._processor_s = self._urgent_until_s = 0.0
+        self._processor_s = self._urgent_until_s = self._given_s = 0.0
+        self._noted_at = math.inf
 
-    def note_machine(self, processor_s: float, *, is_claimed: bool) -> None:
+    def note_machine(self, processor_s: float, now: float, *, is_claimed: bool) -> None:
         """`processor_s` is what the whole worker has used so far."""
-        if not self._giving_way:
+        passed_s = max(now - self._noted_at, 0.0)
+        if self._giving_way:
+            self._given_s += passed_s
+        else:
+            self._given_s = max(self._given_s - passed_s, 0.0)
             self._urgent_until_s += processor_s - self._processor_s
-        self._giving_way, self._processor_s = is_claimed, processor_s
+        self._giving_way = is_claimed and self._given_s < MOST_GIVEN_S
+        self._processor_s, self._noted_at = processor_s, now
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
         spare = min(int(self._count * (round_trip_s + _SPARE_S) / self.cost_s), _MAX_SPARE_HITS)

@@ -54,7 +54,7 @@ class _Worker:
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
         self._limit.awake(now)
-        self._slots.note_machine(time.process_time(), is_claimed=self._host.cores_are_claimed())
+        self._slots.note_machine(time.process_time(), now, is_claimed=self._host.cores_are_claimed())
         self.fill_slots()  # Slots also come free as time passes.
         return self._slots.credit(round_trip_s, now)
 
