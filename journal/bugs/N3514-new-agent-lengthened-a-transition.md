@@ -10,6 +10,6 @@
 
 **Fix.** The agent asks for a run's first ten frames every 0.02 s instead of every 0.1 s. Every 0.05 s gave 0.381 s, and asking quickly only after the first frame gave 0.385 s.
 
-**Test.** `test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch`, unchanged, gives 0.378 s. That depends on how the questions fall between the readings. A larger gain would need the timestamps of a batch's earlier rows.
+**Test.** `test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch`, unchanged, gave 0.378 s with that fix alone. With the quick readings it gives 0.342 to 0.357 s, over 12 seeds of each of its two cases.
 
 **Cost.** Until ten frames of a run are found, each edge node gets 50 small questions a second instead of 10.

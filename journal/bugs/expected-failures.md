@@ -95,7 +95,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N2546](N2546-a-declaration-that-is-far-too-short.md) | `verdicts/upsets::nine_twofold_changes_in_ten_are_called_within_six_seconds_behind_the_first_dips` |
 | [N660](N660-limits-just-after-a-jump.md) | `verdicts/tune::the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump` |
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::a_tune_finds_a_faint_peak_without_a_ring` |
-| [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | `verdicts/tune::a_hold_does_not_chase_a_dropout_that_begins_during_a_move` |
 | [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_is_listed_as_missing` |
 | [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::the_last_frame_of_an_acquisition_is_listed_as_missing_though_its_machine_has_died` |
 | [N3010](N3010-near-misses-take-half-of-the-disk.md) | `edge/near_misses::near_misses_take_little_of_the_room_that_hits_may_need` |

@@ -261,3 +261,10 @@ def test_only_the_newest_moves_are_kept_and_an_old_epoch_still_waits_for_what_th
         memory.learn({"valve": {epoch: Move(20.0, True, 8.0, True) if epoch == 5 else Move(20.0)}})
     assert sum(bool(memory.of_epoch(epoch)) for epoch in range(3 * KEPT_MOVES)) == KEPT_MOVES
     assert [memory.upset_s(["valve"], epoch) for epoch in (10, 3 * KEPT_MOVES)] == [8.0, 1.2]
+
+
+@pytest.mark.parametrize(("kind", "is_learnt"), [("jet", True), ("timing", False)])
+def test_one_smooth_return_disproves_that_a_knob_makes_no_upset_if_it_touches_the_jet(kind, is_learnt):
+    memory = KnobMemory({"stage_y": KnobConfig(upset_s=0.0, kind=kind)})
+    memory.learn({"stage_y": {1: Move(15, jumped=True, held_s=8.0, chance=0.2)}})
+    assert memory.upset_s(["stage_y"], 2) == 8 * is_learnt

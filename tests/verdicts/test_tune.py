@@ -110,10 +110,7 @@ def test_a_tune_finds_a_faint_peak_without_a_ring():
     assert all(play(ONCE._replace(rate_hz=500, ring=False), seed).last_share > 0.8 for seed in (37, 84, 108))
 
 
-ON_A_FLANK = pytest.mark.xfail(strict=True, reason="One dark reading may also be the end of the peak.")
-
-
-@pytest.mark.parametrize(("left", "reached"), [(0.46, 0.5), pytest.param(0.5, 0.46, marks=ON_A_FLANK)])
+@pytest.mark.parametrize(("left", "reached"), [(0.46, 0.5), (0.5, 0.46)])
 def test_a_hold_does_not_chase_a_dropout_that_begins_during_a_move(left, reached):
     tracker, place = Tracker(np.array([0.45]), (False,), np.random.default_rng(0), hold=True), 0.45
 

@@ -21,7 +21,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from scipy.special import bdtrc
 
-from beamloop.config.instrument import KnobConfig
+from beamloop.config.instrument import KnobConfig, touches_the_jet
 from beamloop.model.epochs import Wait
 from beamloop.verdicts.jet.upset import NO_UPSET, UpsetBound
 from beamloop.verdicts.risk import MOST_WAIT_RISK
@@ -40,7 +40,7 @@ ALIKE, CLOSELY_ALIKE = 1.5, 1.25
 # Sudden returns are the knob's doing if they are this many more than the jet alone would make.
 EXCESS_RETURNS = 0.75
 # Smooth ones are, if the jet alone would make as many with less than this chance. It takes more to believe that of a
-# knob that cannot touch the jet, and less of one whose declared wait may be far too short.
+# knob whose kind cannot touch the jet, and less of one whose declared wait may be far too short.
 RARE_RETURNS, RARE_WITHOUT_TOUCH, RARE_IF_DECLARED = 0.1, 0.01, 0.18
 # Drift undoes rises and falls alike. So it takes still less while all that knob's returns have gone one way.
 RARE_IF_ONE_WAY = 0.4
@@ -158,9 +158,14 @@ class KnobMemory:
         end = bisect_left(epochs, epoch)
         newest = epochs[max(end - REMEMBERED_MOVES, first) : end]
         declared_s = None if knob == NO_KNOB else self._declared_s(knob)
-        rare = RARE_RETURNS if declared_s is None else RARE_IF_DECLARED if declared_s else RARE_WITHOUT_TOUCH
+        may_be_short = declared_s or (
+            declared_s == 0 and knob in self._knobs and touches_the_jet(knob, self._knobs[knob])
+        )
+        rare = (
+            RARE_IF_DECLARED if may_be_short else RARE_RETURNS if declared_s is None else RARE_WITHOUT_TOUCH
+        )
         moves = tuple(self._moves[knob][number] for number in newest)
-        if declared_s and len({move.rose for move in moves if move.held_s}) == 1:
+        if may_be_short and len({move.rose for move in moves if move.held_s}) == 1:
             rare = RARE_IF_ONE_WAY
         shown_s = _longest_shown_s(moves, rare)
         last_lacking, forgotten_s = self._forgotten.get(knob, (-sys.maxsize, 0.0))

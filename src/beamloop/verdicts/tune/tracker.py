@@ -106,11 +106,14 @@ class Tracker:
         if ((place := np.array(reading.place)) != self._place).any():
             self._place, self._read_s, self._crystals, self._lost_s = place, 0.0, 0.0, 0.0
             self._exposure = 0.0
-        if self.phase == "holding" and (self._read_s or self._is_at_home) and self._may_be_a_dropout(reading):
+        should_be_lit = self.phase == "holding" and (self._read_s or self._is_at_home)
+        has_left_the_peak = self.phase == "holding" and self._share > JUMPED_SHARE
+        if (should_be_lit or has_left_the_peak) and self._may_be_a_dropout(reading):
             if self._dim_s < DROPOUT_S:
                 return
-            self._usual = self.peak.expected(YIELD)
-            self._search()
+            if should_be_lit:  # A flank that stays dark may just be the end of the peak.
+                self._usual = self.peak.expected(YIELD)
+                self._search()
         elif self._is_search_due(reading):
             self._search()
         self._dim_s = 0.0
