@@ -270,7 +270,7 @@ def _code_frames(
             first, stop = top * n_columns, (top + height) * n_columns
             count_photons(frame, own, rough, on_the_ring, first, stop, band, own_unmasked, under_mask)
             if in_tiles:
-                at = encode_band(encoder, band, height, n_columns, data, at, 64 // depth)
+                at = encode_band(encoder, band, height, n_columns, data, at, frame, stop, 64 // depth)
                 least_bits += plain_bits(encoder.levels, stop - first)
             else:
                 size, n_escapes = pack_band(

@@ -23,7 +23,6 @@ from beamloop.science.compile.simd import (
     multiply_high,
     places,
     prefetch,
-    prefetch_once,
     rounded,
     store,
     total,
@@ -189,7 +188,6 @@ def _count_roughly(
     origin, step = int(rough.pedestal_origin) - bounds[0], int(rough.pedestal_step)
     scale = 1 << max(rough.shift, 0)
     for place in range(0, len(words), WORDS):
-        prefetch_once(words, place + _CHUNK)  # So that the constants can stay in the cache.
         prefetch(pedestals, place + _CHUNK)
         prefetch(gains, place + _CHUNK)
         value = load_words(words, place) - lowest

@@ -4,6 +4,8 @@ Every state lies in `LOWEST_STATE` to 2 ** 31 - 1 between steps. `states` has th
 int16, and then their high halves, so that one vector serves a row of a tile.
 """
 
+import numpy as np
+
 from beamloop.science.compile.jit import step
 from beamloop.science.compile.simd import (
     Lanes,
@@ -31,7 +33,7 @@ from beamloop.science.compile.word_lanes import (
     unsigned_high,
     without,
 )
-from beamloop.science.reduction.photons import Array
+from beamloop.science.reduction.photons import Array, Raw
 
 SIDE = 32
 TILE = SIDE * SIDE
@@ -119,17 +121,32 @@ def _refilled(high: Lanes, low: Lanes, data: Array, at: int) -> tuple[Lanes, Lan
 
 
 @step(forceinline=True)
-def put_symbols(symbols: Array, entries: Array, states: Array, data: Array, at: int) -> int:
-    """Returns the new end of `data`."""
+def put_symbols(
+    symbols: Array, entries: Array, states: Array, data: Array, at: int, frame: Raw, pixel: int
+) -> int:
+    """Returns the new end of `data`. Meanwhile a tile's worth of the `frame`, from `pixel` on, is prefetched."""
     if entries[_ARE_ROUND]:  # Each kind of table gets a loop of its own.
-        return _put_symbols(symbols, entries, states, data, at, True)
-    return _put_symbols(symbols, entries, states, data, at, False)
+        return _put_symbols(symbols, entries, states, data, at, frame, pixel, True)
+    return _put_symbols(symbols, entries, states, data, at, frame, pixel, False)
 
 
 @step(forceinline=True)
-def _put_symbols(symbols: Array, entries: Array, states: Array, data: Array, at: int, are_round: bool) -> int:
+def _put_symbols(
+    symbols: Array,
+    entries: Array,
+    states: Array,
+    data: Array,
+    at: int,
+    frame: Raw,
+    pixel: int,
+    are_round: bool,
+) -> int:
     frequencies, starts = load_words(entries, _FREQUENCY), load_words(entries, _START)
+    upcoming, words_a_pixel = (frame.wide.view(np.uint16), 2) if len(frame.wide) else (frame.words, 1)
     for place in range(0, TILE, SIDE):
+        prefetch(upcoming, words_a_pixel * (pixel + place))
+        if words_a_pixel == 2:
+            prefetch(upcoming, 2 * (pixel + place) + SIDE)
         symbol, state = load_words(symbols, place), place % STATES
         frequency, start = among_16_words(frequencies, symbol), among_16_words(starts, symbol)
         high, low = load_words(states, STATES + state), load_words(states, state)

@@ -89,7 +89,7 @@ from beamloop.science.compile.word_lanes import (
     unsigned_least,
     unsigned_total,
 )
-from beamloop.science.reduction.photons import Array
+from beamloop.science.reduction.photons import Array, Raw
 
 VERSION = 2
 HEADER = struct.Struct("<BHBIIIIII")
@@ -152,11 +152,19 @@ def begin(encoder: Encoder) -> None:
 
 @step()
 def encode_band(
-    encoder: Encoder, band: Band, n_rows: int, n_columns: int, data: Array, at: int, run: int
+    encoder: Encoder,
+    band: Band,
+    n_rows: int,
+    n_columns: int,
+    data: Array,
+    at: int,
+    frame: Raw,
+    pixel: int,
+    run: int,
 ) -> int:
     """Append the band's words to `data`, and return their end. Only the last band's rows need not fill their tiles.
 
-    `run` is for `add_sample`.
+    The `frame` is prefetched from `pixel` on. `run` is for `add_sample`.
     """
     used, levels, across = encoder.used, encoder.levels, -(-n_columns // SIDE)
     for top in range(0, n_rows, SIDE):
@@ -188,7 +196,8 @@ def encode_band(
                     used[_MASKS] += SIDE
                 if shift:
                     at = put_low_bits(tile, encoder.symbols, n_bins, base, shift, encoder.states, data, at)
-                at = put_symbols(encoder.symbols, entries, encoder.states, data, at)
+                at = put_symbols(encoder.symbols, entries, encoder.states, data, at, frame, pixel)
+                pixel += TILE
             used[_TILES] += len(some)
     return at
 
