@@ -1,6 +1,6 @@
 # N1426: the stop of an ended move halts a turn by hand
 
-**State.** Open.
+**State.** Fixed for a move that has arrived at its targets.
 
 **Rank.** 3
 
@@ -14,6 +14,11 @@
 But another model showed that with a readback 1.8 s late it dropped the accepted stop of a running move. It also missed a rest that only the lost agent had seen, or during which another knob moved.
 It was undone, since a motor that runs on after a stop is worse than one that is halted.
 
-**Test.** `tests/control/test_halts.py::test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone`, an expected failure.
+**Fix.** The gateway reads the knobs itself again while no agent does, but believes only a rest *at the targets*, for half a second (`control/arrival.py`). No late readback can show that too soon.
+The agent sends the tolerances with each move. After such an arrival, the gateway passes over a stop of that move, and still obeys a stop of everything. While an agent reads, nothing has changed.
 
-**Cost.** None.
+**Test.** `tests/control/test_halts.py::test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone`, which was an expected failure. The test before it guards against the failure above. It was not run on real processes.
+
+**What is left.** In doubt the motor is halted. That is so after a move that stalled, if the turn by hand begins within a second of the arrival or of the agent's loss, if another knob never rests, and with a gateway or agent of 0.7.0.
+
+**Cost.** Four readings a second during an outage of the agents, until the move has arrived.

@@ -28,7 +28,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N709](N709-the-workers-secret-reads-any-archived-batch.md) | `control/foreign_batches::the_archive_gives_a_worker_only_the_frames_of_its_jobs` |
 | [N246](N246-a-backup-used-terms-again.md), [N641](N641-an-old-experiments-backup-lowers-versions.md) | `control/forgotten_runs::a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again` |
 | [N640](N640-runs-rested-on-wall-clocks.md) | `control/forgotten_runs::a_backup_that_is_put_back_with_its_clock_uses_no_run_again` |
-| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | `control/halts::the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone` |
 | [N655](N655-a-move-fails-if-the-agent-is-lost-as-it-sends-it.md) | `control/late_moves::a_move_is_made_though_agent_and_gateway_are_lost_as_it_is_sent` |
 | [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | `control/lost_hutch::the_epochs_after_a_backup_come_back_with_the_archive` |
 | [N1202](N1202-forgotten-series-is-dated-late.md) | `control/runs_without_agents::a_forgotten_series_has_its_true_clock_time` |

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.control.steering import HALTED, AgentTime, AskAgentTime, HaltMotors
 from beamloop.errors import BeamloopError, Refused
@@ -239,7 +240,24 @@ def test_a_stop_on_an_agents_disk_leaves_a_move_alone_that_was_decided_after_it(
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="No agent has seen the move end.")
+@pytest.mark.parametrize("seems", ["not to have begun", "to have stalled"])
+def test_the_stop_of_a_move_halts_it_though_a_late_readback_shows_a_rest_away_from_its_target(seems):
+    bench = Bench()
+
+    async def story():
+        before = bench.instrument.read()
+        await begin_long_move(bench)
+        stale = before if seems == "not to have begun" else replace(bench.instrument.read(), moving=False)
+        for name in (await bench.active_agent(), "store0"):
+            bench.world.kill(name)
+        bench.instrument.read = lambda: stale
+        await asyncio.sleep(3)
+        await bench.send(id="stop", stop=True, only="move")
+        assert bench.instrument.actuations[-1] == ("halt for stop", {})
+
+    bench.run(story)
+
+
 def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone():
     bench = Bench()
 

@@ -9,13 +9,14 @@ import math
 import secrets
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Protocol, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.control.arrival import LOOK_EVERY_S, Arrival
 from beamloop.control.log.run_register import RunRegister
 from beamloop.control.readable import HIGHEST_OWN_RUN, MAX_FRAME_AGE_S
 from beamloop.control.series_ids import is_among
@@ -128,6 +129,7 @@ class MoveKnobs(Message, frozen=True):
     only: tuple[str, ...] = ()  # Limits a stop to these knobs.
     # The stamps of the reading that cleared a move, by knob, and the shared one under "". A turn by hand changes them.
     cleared: dict[str, str] = {}
+    tolerances: dict[str, float] = {}  # Of the `targets`.
 
 
 TURNED_MEANWHILE = "A knob had been moved meanwhile, so the move was not made."
@@ -347,6 +349,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     start = secrets.token_hex(8)
     halts = deque[HaltKnobs]([], 64)  # The newest. Each agent sends each, and again for each retry.
     stop_knobs = getattr(knobs, "stop_knobs", None)
+    arrival, is_watched = Arrival({}, {}), False  # Of the latest move, and whether an agent has just read.
 
     def fence(term: int) -> None:
         nonlocal newest_term
@@ -358,8 +361,21 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         newest_term = term
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
+        nonlocal is_watched
         fence(request.term)
+        is_watched = True
         return read()
+
+    async def keep_watching(host: Host) -> None:
+        nonlocal is_watched
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            if arrival.is_awaited and not is_watched:
+                with suppress(Exception):  # The next agent that reads the knobs hears of it.
+                    reading = read()
+                    at_rest = {} if reading.moving or reading.tentative else reading.values
+                    arrival.see(at_rest, stamps_of(reading), host.now())
+            is_watched = False
 
     def read() -> KnobReading:
         reading = knobs.read()
@@ -371,7 +387,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         )
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
-        nonlocal newest_order, latest_move
+        nonlocal newest_order, latest_move, arrival
         fence(request.term)
         # A move that takes too long is stopped under its own order number.
         if (order := (request.order, not request.targets)) > newest_order:
@@ -385,9 +401,9 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
                 raise Refused(TURNED_MEANWHILE)
             newest_order = order
             if request.targets:
-                latest_move = request.order
+                latest_move, arrival = request.order, Arrival(request.targets, request.tolerances)
                 knobs.move(request.command, request.targets)
-            elif is_carried_out(request):
+            elif is_carried_out(request) or comes_after_its_move(request):
                 pass
             elif not restarted or (reading := knobs.read()).moving or reading.tentative:
                 stop(request.command, request.only)
@@ -402,12 +418,17 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
             for halt in halts
         )
 
+    def comes_after_its_move(order: MoveKnobs) -> bool:
+        return bool(order.only or order.order == latest_move) and arrival.has_ended(order.only)
+
     async def answer_latest_move(_: AskLatestMove, __: memoryview) -> LatestMove:
         return LatestMove(latest_move, stop_knobs is not None)
 
     async def answer_halt(request: HaltKnobs, _: memoryview) -> Done:
         if request.latest_move != latest_move:
             raise Refused("A move has been made since the halt was sent.")
+        if request.only and arrival.has_ended(request.only):
+            raise Refused("That move has ended.")
         if request not in halts:
             stop(HALT_PREFIX + request.command, request.only)
             halts.append(request)  # One that has failed must be tried again.
@@ -423,3 +444,4 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     router.call(MoveKnobs, answer_move)
     router.call(AskLatestMove, answer_latest_move)
     router.call(HaltKnobs, answer_halt)
+    router.background.append(keep_watching)

@@ -267,4 +267,6 @@ class Devices:
 
     async def _tell_gateway(self, term: int, order: Order, cleared: dict[str, str]) -> None:
         if self._gateway:
-            await self._gateway.call(MoveKnobs(term, *order, cleared), Done, timeout_s=TIMEOUT_S)
+            knobs = self._config.knobs
+            tolerances = {name: knobs[name].tolerance for name in order.targets if name in knobs}
+            await self._gateway.call(MoveKnobs(term, *order, cleared, tolerances), Done, timeout_s=TIMEOUT_S)
