@@ -183,7 +183,8 @@ class ControlLog:
     ) -> list[str]:
         """Returns the names of those that did not answer. Those that can be done without get only `patience_s`."""
         silent = {node.name: node for node in edges}
-        began = self._host.now()
+        began, members = self._host.now(), self._host.membership.members
+        known = members.known
 
         def deadline() -> float:
             return began + patience_s if is_enough(silent) else max(began, self._progress_at) + GIVE_UP_S
@@ -197,7 +198,8 @@ class ControlLog:
 
         async with asyncio.TaskGroup() as tasks:
             asking = [tasks.create_task(keep_asking(node)) for node in edges]
-            while silent and self._host.now() <= deadline():
+            # An answer may tell that the silent ones are retired. The caller then asks again.
+            while silent and self._host.now() <= deadline() and members.known is known:
                 await asyncio.sleep(RETRY_S / 5)
             for task in asking:
                 task.cancel()
