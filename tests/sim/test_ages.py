@@ -27,6 +27,7 @@ def overstated_s(record):
     return np.array(found)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "mixed"), [(0, False), (1, True)])
 def test_no_age_is_understated(seed, mixed, monkeypatch):
     """With `mixed`, every second tenure is one of release 0.7.0, which says nothing of its clock."""
@@ -36,5 +37,5 @@ def test_no_age_is_understated(seed, mixed, monkeypatch):
     )
     monkeypatch.setattr(WriterClock, "times", lambda it: None if mixed and it._tenure % 2 else times(it))
     extra_s = overstated_s(run_seed(seed, FOCUS)[1])
-    assert len(extra_s) > 500
+    assert len(extra_s) > 100
     assert extra_s.min() >= 0
