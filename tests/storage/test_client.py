@@ -10,7 +10,8 @@ from beamloop.errors import Unreachable
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.sim.virtual.network import VirtualConnection
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.client import LogClient, follow
+from beamloop.storage.client import SILENCE_S, LogClient, follow
+from beamloop.storage.log import Log
 from beamloop.storage.protocol import Followed
 from beamloop.storage.writer import Writer
 from tests.storage.site import Site, pixels_of, records_for
@@ -54,6 +55,35 @@ def test_a_follower_gets_old_and_new_batches_once_and_resumes_after_a_restart():
     assert all(
         len(records.details) == records.rows["n_peaks"].sum() and not records.bulk for _, records in seen
     )
+
+
+def test_new_batches_reach_a_follower_while_a_busy_disk_takes_seconds_for_the_old_ones(monkeypatch):
+    site, read, seen_at = Site(edges=2), Log.read, {}
+
+    async def slowly(log, *wanted, **how):
+        await asyncio.sleep(1.5 * SILENCE_S)
+        return await read(log, *wanted, **how)
+
+    async def listen():
+        async for delivery in follow(site.world.host("ledger"), site.edges[0], BatchSet()):
+            for _, records in delivery.batches:
+                seen_at.update(dict.fromkeys(records.rows["frame"].tolist(), site.world.now()))
+            assert not delivery.caught_up or 0 in seen_at
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        monkeypatch.setattr(Log, "read", slowly)
+        site.world.host("ledger").spawn(listen())
+        await asyncio.sleep(0.1)
+        first_new = len(site.offered_at)
+        await site.beam(4)
+        await asyncio.sleep(0.5)
+        return first_new
+
+    first_new = site.world.run(story())
+    assert seen_at.keys() == site.offered_at.keys()
+    assert max(at - site.offered_at[frame] for frame, at in seen_at.items() if frame >= first_new) < 0.2
 
 
 def test_records_are_saved_twice_and_fetched_while_any_one_node_is_silent():

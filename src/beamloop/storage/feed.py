@@ -15,6 +15,7 @@ from beamloop.config.members import MemberList
 from beamloop.net.host import Connection
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
 from beamloop.storage.protocol import HEARTBEAT_S, Followed, FollowLog
 from beamloop.storage.streams import of_streams, stream_kind
@@ -42,6 +43,7 @@ class Feed:
         self._live: list[Batch] = []
         self._live_bytes = 0
         self._arrived = asyncio.Event()
+        self._reading: asyncio.Task[list[Batch]] | None = None  # Of the backlog.
 
     async def serve(self, connection: Connection) -> NoReturn:
         self._log.listeners.append(self._hear)
@@ -50,7 +52,9 @@ class Feed:
                 await connection.drain()
                 batches = self._take_live()
                 if backlog := of_streams(self._log.batches - self._done, self._follows):
-                    batches += await self._take_old(backlog)
+                    batches += await self._take_old(backlog, at_once=bool(batches))
+                    if self._reading and not batches:
+                        continue  # A new batch has arrived first. Without one, a disk that hangs must mean silence.
                 known = self._log.host.membership.members.known
                 news, self._told = (None if known == self._told else known), known
                 parts = [part for batch in batches for part in batch.stored]
@@ -65,6 +69,8 @@ class Feed:
                     await self._until_due()
         finally:
             self._log.listeners.remove(self._hear)
+            if self._reading:
+                abandon(self._reading)
 
     async def _until_due(self) -> None:
         """Wait for a batch or a heartbeat, and for the next tick. The tick has mostly passed, which saves a waking."""
@@ -96,11 +102,18 @@ class Feed:
         self._arrived.clear()
         return self._unsent(batches)
 
-    async def _take_old(self, backlog: BatchSet) -> list[Batch]:
-        batches = await self._log.read(
-            backlog, pixels=False, max_bytes=BACKLOG_CHUNK_BYTES, oldest_first=True
-        )
-        return self._unsent(batches)
+    async def _take_old(self, backlog: BatchSet, *, at_once: bool) -> list[Batch]:
+        """The next of them, unless new ones are ready first. A busy disk can take seconds to gather them."""
+        if self._reading is None:
+            read = self._log.read(backlog, pixels=False, max_bytes=BACKLOG_CHUNK_BYTES, oldest_first=True)
+            self._reading = asyncio.create_task(read)
+            self._reading.add_done_callback(lambda _: self._arrived.set())
+        if not (at_once or self._reading.done()):
+            await self._arrived.wait()
+        if not self._reading.done():
+            return []
+        reading, self._reading = self._reading, None
+        return self._unsent(reading.result())
 
     def _unsent(self, batches: list[Batch]) -> list[Batch]:
         unsent = []
