@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from beamloop.config.cluster import Node
+from beamloop.model.records import Kind, Records
 from beamloop.net.calls import Caller
 from beamloop.sim.virtual import World
 from beamloop.storage.capacity import Limit
 from beamloop.storage.peers import Peer
 from beamloop.storage.second_copies import SecondCopies
 from beamloop.storage.service import Storage
+from beamloop.storage.space import Space
 from beamloop.storage.writer import ASK_EVERY_S
 from tests.storage.site import records_for
 
@@ -60,6 +62,23 @@ def test_a_partner_that_stops_is_left_quickly_even_when_copies_have_been_slow():
         return await tier.save_for(2)
 
     assert tier.world.run(story()) < 0.3
+
+
+def test_rows_stay_with_a_partner_that_has_no_room_for_pixels(monkeypatch):
+    """Or those of all nodes would queue behind everybody's pixels, on the link of the last node that has such room."""
+    tier = Tier(3)
+
+    async def story():
+        await tier.start()
+        full = tier.storages["edge1"].log.space
+        monkeypatch.setattr(Space, "trouble", property(lambda it: "The disk is full." * (it is full)))
+        await asyncio.sleep(1)
+        writer, whole = tier.storages["edge0"].writer, records_for(0, 4)
+        assert await writer.save([whole]) in tier.storages["edge2"].log.batches
+        rows = Records(Kind.ROWS, whole.run, whole.rows, whole.details)
+        assert await writer.save([rows]) in tier.storages["edge1"].log.batches
+
+    tier.world.run(story())
 
 
 def test_a_partner_that_was_only_paused_gets_the_copies_again_within_a_second():

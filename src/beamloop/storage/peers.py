@@ -171,19 +171,20 @@ class Peers:
             alarms += one_disk_alarms(self.tier, devices | {self._node.name: self._space.device})
         return alarms
 
-    def partners(self, *, network_is_full: bool = False) -> list[str]:
+    def partners(self, *, network_is_full: bool = False, for_pixels: bool = True) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges.
 
         One that is merely slow gives way only to another that is as far away. Those in this rack or machine are
         left out while another accepts copies, however long it stalls: only a poll that fails shows that it is away.
         One that has just come back is given time to start, unless the network is full and its link is needed.
+        What has no pixels needs no room for them. The link of the last node with such room carries everybody's.
         """
         now, separations = self._host.now(), self._far_enough()
         doubtful = {peer.machine for peer in separations if peer.stopped}  # Each may have died whole.
 
         def merit(peer: Peer) -> tuple[bool, bool, bool, tuple[bool, ...], bool, bool]:
             return (
-                peer.accepting,
+                peer.accepting or (peer.takes_rows and not for_pixels),
                 peer.takes_rows,
                 not peer.stopped,
                 separations[peer],
@@ -192,7 +193,8 @@ class Peers:
             )
 
         ranked = sorted(separations, key=merit, reverse=True)
-        self._first = next(iter(ranked), None), now + FIRST_STANDS_S
+        if for_pixels:
+            self._first = next(iter(ranked), None), now + FIRST_STANDS_S
         return [peer.node.name for peer in ranked]
 
     @property

@@ -219,14 +219,15 @@ class Writer:
 
         # These are tried again and again, and would each time cross the network to every full disk in turn.
         needs_room = any(batch.header.id in self.deferred for batch in batches)
-        if not (partner := self._next_partner(copies, needs_room=needs_room)):
+        next_partner = partial(self._next_partner, copies, needs_room=needs_room, for_pixels=not prompt)
+        if not (partner := next_partner()):
             raise Refused(self.trouble)
         copy_to(partner)
         for batch in batches:
             self.under_way.add(batch.header.id)
         try:
             await self._log.append(batches)
-            while partner := await self._successor(copies, patient, needs_room, crossing):
+            while partner := await self._successor(copies, patient, next_partner, crossing):
                 copy_to(partner)
         finally:
             for copy in copies.values():
@@ -234,22 +235,27 @@ class Writer:
             for batch in batches:
                 self.under_way.discard(batch.header.id)
 
-    def _next_partner(self, copies: Collection[Peer], *, needs_room: bool = False) -> Peer | None:
-        peers = (self._peers.by_name[name] for name in self._peers.partners(network_is_full=self.narrow))
+    def _next_partner(
+        self, copies: Collection[Peer], *, needs_room: bool = False, for_pixels: bool = True
+    ) -> Peer | None:
+        names = self._peers.partners(network_is_full=self.narrow, for_pixels=for_pixels)
+        peers = (self._peers.by_name[name] for name in names)
         untried = (peer for peer in peers if peer not in copies and (peer.accepting or not needs_room))
         return next(untried, None) if len(copies) < MAX_PARTNERS_TRIED else None
 
     async def _successor(
-        self, copies: _Copies, patient: bool, needs_room: bool, crossing: Callable[[], None] | None
+        self,
+        copies: _Copies,
+        patient: bool,
+        next_partner: Callable[[], Peer | None],
+        crossing: Callable[[], None] | None,
     ) -> Peer | None:
         """Wait until a copy is confirmed, and return None, or until another partner should be asked."""
         (partner, newest), began = next(reversed(copies.items())), self._host.now()
         delay = _Delay.NONE
         while not any(copy.done() and not copy.exception() for copy in copies.values()):
             running, failed = [copy for copy in copies.values() if not copy.done()], newest.done()
-            if (failed or delay in (_Delay.STOPPED, _Delay.DISK)) and (
-                other := self._next_partner(copies, needs_room=needs_room)
-            ):
+            if (failed or delay in (_Delay.STOPPED, _Delay.DISK)) and (other := next_partner()):
                 # A partner that is only slow is better than a second copy that would be lost with the first.
                 as_far = other.accepting and self._peers.separation(other) >= self._peers.separation(partner)
                 if failed or delay == _Delay.STOPPED or as_far:
