@@ -150,8 +150,8 @@ class HutchReview:
             return
         together = self._centre.calculations.together
         together(*(partial(review.evidence, number) for review in reviews))
-        if last and (against := self._centre.awaited_verdict(number).against) is not None:
-            self._review.uphold(number, last)
+        if (against := self._centre.awaited_verdict(number).against) is not None:
+            self._review.uphold(number, last or Verdict())
             together(*(partial(review.verdict, number, against) for review in reviews))
 
     def forget(self, number: int) -> None:

@@ -14,7 +14,7 @@ from beamloop.ledger.judging.pickling import Pickling
 from beamloop.net.build import own_build
 from beamloop.net.children import ChildFailed, Request, serve
 from beamloop.net.host import Asked, Host
-from beamloop.net.scheduling import run_in_bulk
+from beamloop.net.scheduling import run_ahead
 
 log = logging.getLogger(__name__)
 
@@ -85,10 +85,13 @@ def answerer() -> Callable[[bytes], bytes]:
 
 def _answer(requests: Iterator[Request], reply: Callable[[bytes], None]) -> None:
     answer = answerer()
-    for _, request in requests:
+    for number, (_, request) in enumerate(requests):
         reply(answer(request))
+        if (
+            number == 0
+        ):  # It has warmed up. Behind the ledger's loop it would starve on a core that they share.
+            run_ahead()
 
 
 if __name__ == "__main__":
-    run_in_bulk()
     serve(_answer, own_session=False)
