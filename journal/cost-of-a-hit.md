@@ -5,6 +5,8 @@
 The surge needs a hit to cost about 11 ms of CPU from the detector to two disks, and it cost 23. Of those, coding took 5.6 and the peaks 3.9. Real frames cost two to four times as much as simulated ones, and no benchmark timed their whole reduction.
 `python -m benchmarks.edge.reduction --real FOLDER` now does, beside a plain read of the frame. It prints a digest of the rows, peaks and stored pixels, and no change here altered one.
 
+[A cheaper hit](a-cheaper-hit.md) has the later work, and today's account.
+
 ## Where the time goes
 
 `perf` sampled one core of a busy AMD EPYC with AVX-512, and the samples were added up by loop. A call had one frame, so Python's share is higher than in a lane, which reduces whole blocks.
