@@ -1,6 +1,6 @@
 # N2820: an archive node that lacks processor time keeps its share, and hardly pulls it
 
-**State.** Open.
+**State.** Fixed.
 
 **Rank.** 3
 
@@ -13,7 +13,8 @@ All of them still had two copies at the edge, so none was lost. Had the beam gon
 [its window](../archive-window.md) cannot tell from a queue on the link. So the window mostly stayed under 0.6 MB, and the node pulled 1 to 5 MB/s where its share was about 20.
 Streams are dealt again only when a node stops pulling altogether.
 
-**Fix.** None. A node without work could pull the batches that have waited for long, from the newest end, so that it does not cross the owner's pulls.
-That changes what a narrow link carries, and was not tried. Stopping the slow node has its streams dealt again.
+**Fix.** A node that has kept up with its own share also pulls a stream whose batches have been lacking for 10 to 20 s. It begins at the newest end, so that it does not cross the owner's pulls.
 
-**Test.** None.
+**Test.** `test_the_others_pull_for_a_node_that_is_too_slow_for_its_share` in `tests/archive/test_falling_behind.py`. The ten minutes on real machines were not repeated.
+
+**Cost.** A few batches cross the link twice where the two nodes meet. The slow node's window is still shut.

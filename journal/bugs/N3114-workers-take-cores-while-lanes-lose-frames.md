@@ -1,15 +1,16 @@
 # N3114: workers keep their cores while lanes lose frames
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that tested 0.7.0 from outside, on its unchanged programs.
 
 **How it showed.** On four quiet cores, workers went on indexing while a lane on their machine dropped frames.
 
-**Cause.** Niceness does not hold them back.
+**Cause.** Niceness does not hold back many threads.
 
-**Fix.** None was tried. It belongs to the work on the surge.
+**Fix.** A lane that is behind claims its cores, and workers on them start only one hit a second, but for the first that a verdict waits for. The integrator and the hutch's indexer pause too.
+[The journal](../frames-come-first.md#workers-give-way) has the figures.
 
-**Test.** None, since only a timed run shows it. The case is `workers_take_cores_while_lanes_lose_frames`.
+**Test.** `tests/refine/test_giving_way.py`, and the case `workers_take_cores_while_lanes_lose_frames`.
 
-**Cost.** None.
+**Cost.** Indexing on that machine nearly stops for up to 20 s, and then goes on at half speed. Workers of another user than the lane's do not give way.
