@@ -158,6 +158,7 @@ def test_a_round_is_one_request_and_a_crash_costs_only_the_hit_that_caused_it():
 
         async def index_all(self, hits):
             self.rounds += 1
+            await asyncio.sleep(0.06)  # As if the ledger's loop were busy.
             return [await self.index(hit) for hit in hits]
 
     hutch, crashed = without_centre(engine := InRounds(), ledgers=1), set()

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 BUSY_SHARE = 0.5
 GIVING_WAY_S = 0.2  # That pause is so much longer while a lane on this machine lacks processor time.
 ROUND_S = 0.03  # A round takes on about this much work.
+LEAST_HITS_A_REQUEST = 8  # A busy loop notices the answer late, so a small round would look costly for good.
 LOOK_EVERY_S = 0.02
 VECTORS_WITHIN_S = 0.5
 HUNG_AFTER_S = 2.0
@@ -98,9 +99,12 @@ class HutchIndexing:
         return lattices
 
     async def _keep_indexing(self, engine: Engine) -> NoReturn:
+        least = LEAST_HITS_A_REQUEST if isinstance(engine, TakesRounds) else 1
         while True:
             pause_s = LOOK_EVERY_S
-            if chosen := self._review.choose(min(math.ceil(ROUND_S / self.cost_s), 2 * FIRST_HITS)):
+            if chosen := self._review.choose(
+                min(max(math.ceil(ROUND_S / self.cost_s), least), 2 * FIRST_HITS)
+            ):
                 hits = await self._vectors(*chosen)
                 # Noted together, so that the quick outcomes are not counted before the slow ones.
                 async with self._turn:
