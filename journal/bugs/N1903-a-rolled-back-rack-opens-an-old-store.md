@@ -31,6 +31,8 @@ The archive hears of a commit only later, and not at all while the link is down.
 
 `a_rack_that_is_rolled_back_to_when_the_other_was_dead_forgets_nothing` was an expected failure, and passes. Two tests demanded the very opening that is unsafe, and now demand the wait and the way out of it.
 
+On real processes, with four edge nodes in two racks and the control machine rolled back with one of them, the old code opened alone and forgot a command and its epochs. The new code waited, and kept them. Results were fresh 0.7 s after the other rack woke.
+
 **Cost of the second fix.** If the store and every node of the only living rack restart together, nothing is counted or steered until the dead rack is started or retired. Before, that was so only if the rack had died with them.
 
 **Rank.** 1

@@ -24,3 +24,4 @@ In the model, with lanes that take 1,000 of 2,200 frames a second, these were th
 | The second fix | 100% | 89% | 87% | 87% | 73% | 72% | 0.3 s |
 
 So a lasting overload saves up to a tenth fewer frames where a knob such as `photon_ev` holds them. Recovery still takes up to 9 s.
+The case passed twice on seven cores. On three cores of a busy machine it passed three times in five, and once in two with the first fix. The one failure that was traced had new overloads after the limit had been lifted, and each cost about 5 s at a lower rate.

@@ -283,12 +283,15 @@ def test_nothing_is_answered_while_saved_frames_have_no_epoch(hutch_with, monkey
     hutch.run(story)
 
 
-def test_the_counted_frames_can_be_read_once_the_counter_has_died(hutch_with, monkeypatch):
+@pytest.mark.parametrize("knobs_answer", [True, False])
+def test_the_counted_frames_can_be_read_once_the_counter_has_died(hutch_with, monkeypatch, knobs_answer):
     hutch, last, charted = hutch_with(lambda numbers: numbers), [], hutch_module.map_writes
 
     def map_writes(epochs, mark):
         if mark and mark.frame > 300:
             last.append(mark)
+            if len(last) > 1 and not knobs_answer:
+                return {"lease/agent": b"%d" % len(last)}
             mark = msgspec.structs.replace(last[0], beat=mark.beat, lag_s=0.05 * len(last))
         return charted(epochs, mark)
 

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.control import epoch_map
+from beamloop.control import epoch_map, lease
 from beamloop.control.store import Store
 from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.counting.frame_classifier import reader_for
@@ -27,6 +27,7 @@ MOST_FRAMES_AN_EPOCH = 1 << 32  # An epoch with more spans a leap of the counter
 STRETCHES_AT_ONCE = 2  # Of all tables. The edge nodes read one while this process counts the other.
 AWAIT_EPOCHS_S, ASK_STORE_EVERY_S = 3.0, 0.05
 SURVEYS_KEPT, SURVEY_KEPT_S = 4, 60.0
+_AGENTS_LEASE = lease.PREFIX + "agent"
 
 SurveyKey = tuple[
     tuple[str, ...], int | None, int | None
@@ -67,6 +68,7 @@ class Shots:
         """
         known, began = self.epoch_map, self._host.now()
         newest, first = await self._table_logs.newest_saved(), None
+        held: dict[str, bytes] | None = None
         while newest:
             await self.read_epochs()
             mark, waited_s = known.watermark, self._host.now() - began
@@ -78,8 +80,12 @@ class Shots:
                 )
                 if (mark.run, mark.frame) > newest or are_uncounted:
                     return True
-            if waited_s > AWAIT_EPOCHS_S:
-                if mark and first and mark.beat > first.beat:
+            # An agent that can read nothing commits no watermark, but it renews its lease.
+            if held is None and waited_s > AWAIT_EPOCHS_S / 2:
+                held = await self._store.read(keys=[_AGENTS_LEASE])
+            elif waited_s > AWAIT_EPOCHS_S:
+                is_renewed = held != await self._store.read(keys=[_AGENTS_LEASE])
+                if is_renewed or (mark and first and mark.beat > first.beat):
                     return False
                 raise Unreachable(
                     "The answer would lack saved frames, since no agent is giving them their epoch."
