@@ -12,6 +12,6 @@
 
 **Fix.** It asks for up to 30 s, as long as some edge node is silent and no other knows the name. It says at once what it waits for, and in the end names the silent nodes.
 
-**Test.** `test_an_added_node_waits_for_the_silent_nodes_that_know_of_it`, in virtual time. The audit's plan was not run again.
+**Test.** `test_an_added_node_waits_for_the_silent_nodes_that_know_of_it`, in virtual time. The finder's plan then passed once, though it need not meet this race.
 
 **Cost.** A mistyped name is refused only after 30 s while an edge node is down.
