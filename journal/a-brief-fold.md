@@ -62,6 +62,8 @@ On 1,650 random folds and 400 histograms, the new kernels gave the same marks, s
 - **We expected the hutch's sample to be costly. It was starved.** Each hit waited for a turn of the loop, so at half a core most verdicts did not come at all. A round's size followed from its measured time, which was mostly that wait.
 - **We first meant to hold outcomes back inside the ledger.** But several rules rest on "what is taken is in the next fold", and a commit could then never say that it shows all. Holding them before their save keeps those rules, and spares the standby too.
 - **The limit on pages made scattered outcomes no cheaper,** since each fold touches the same pages again. It pays only with the fewer saves.
+- **The limit at first slowed a backlog of old epochs fivefold,** from 213 pages a second to 39. The next fold came before the backlog's third of the time was due, took nothing, and so ended the series.
+  No test showed it, since a fold takes no virtual time. The pause now lasts until that turn, which gives 152 and 179 pages a second. That loss of a fifth remains.
 - **Thresholds of 2000, 2 and 100 still gave collections of 17 ms.** The collector counts allocations less frees, so a young generation holds several times its threshold.
 - **Folding between commits every 100 ms in place of 50** changed nothing at half a core, so the rule that stretched that period is gone.
 - **Plots and warnings stayed on the path to a commit.** They take about 15 and 5 ms a second. Putting them off would need state that checkpoints and final results must then flush.

@@ -11,10 +11,11 @@ from beamloop.ledger.counting.capture_clock import Place
 from beamloop.ledger.counting.epoch_entries import CHUNK_SLICES, EpochEntries
 from beamloop.ledger.counting.epoch_join import OLDER_PAGES_A_FOLD, EpochJoin
 from beamloop.ledger.counting.rules import row_rank
+from beamloop.ledger.ledger_state import LedgerState
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import OUTCOME, BatchId, Kind, Status, outcome_rank
-from tests.ledger.hutch import READER, frame_records, is_hit, outcome_records
+from tests.ledger.hutch import RATE_HZ, READER, Hutch, frame_records, is_hit, outcome_records
 
 GRID = Grid.at(100)
 
@@ -195,3 +196,19 @@ def test_a_page_that_is_being_saved_stays_as_it_was_while_counting_goes_on():
     assert {key: page.tobytes() for key, page in saving.items()} == before
     join.pages.end_saving(saved=True)
     assert np.count_nonzero(join.pages.begin_saving()[0, 0]["marks"]) == 50
+
+
+def test_after_its_pause_a_slow_fold_goes_on_with_a_backlog_of_old_epochs():
+    hutch, clock, size = Hutch(), [0.0], 10 * RATE_HZ
+
+    (host := hutch.world.host("ledger0")).now = lambda: clock[0]
+    state = LedgerState(host, hutch.cluster, READER)
+    state.join.apply_map([epoch(n, n * size, (n + 1) * size) for n in range(12)], mark(12 * size))
+    state.join.take(BatchId(7, 0), frame_records(np.arange(size)))
+    state.folds_briefly, state.on_fold = True, lambda: clock.append(clock.pop() + 0.01)
+    state.fold()
+    while state.join.has_more:
+        clock[0] += (pause_s := state.pause_before_more_s())
+        assert pause_s >= state.fold_took_s
+        state.fold()
+    assert state.join.entries_by_epoch[0].included == size

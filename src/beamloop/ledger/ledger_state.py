@@ -40,6 +40,7 @@ UNKNOWN_AGE_S = 86_400.0
 DATED_BY_EPOCHS = 500  # If so many in a row lack frames, the age is unknown.
 PLAUSIBLE_AHEAD_S = 10.0  # No frame is this far ahead of a counter that was read lately.
 READ_LATELY_S = 5.0
+TIMER_S = 0.002  # How early a timer may fire.
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
@@ -153,6 +154,11 @@ class LedgerState:
             self.join.entries_by_epoch.make_recent(number)
         if self.on_change:
             self.on_change(changes)
+
+    def pause_before_more_s(self) -> float:
+        """After a fold that `has_more`. If the next came before the backlog's turn, it would take none of that."""
+        until_turn_s = self._backlog_due_at - self._host.now()
+        return max(self.fold_took_s, until_turn_s + TIMER_S if until_turn_s > 0 else 0.0)
 
     def out_of_reach(self) -> BatchSet:
         """The batches that an earlier ledger has counted, and that this one has neither read nor found to be lost."""

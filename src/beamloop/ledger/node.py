@@ -36,7 +36,7 @@ from beamloop.ledger.judging.kept_moves import MOVES_KEY, KeptMoves
 from beamloop.ledger.judging.process import JudgingProcess
 from beamloop.ledger.leading.ledger_leader import LedgerLeader
 from beamloop.ledger.leading.ledger_peers import LedgerPeers
-from beamloop.ledger.ledger_state import LedgerState
+from beamloop.ledger.ledger_state import TIMER_S, LedgerState
 from beamloop.ledger.publishing import published, result_log
 from beamloop.ledger.publishing.published_high_water import PROGRESS_KEY, PublishedHighWater
 from beamloop.ledger.recovery.catch_up import CatchUp
@@ -69,7 +69,6 @@ MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with th
 # An error that has ended so many starts, over half a minute or more, does not pass. Then the checkpoint goes.
 MOST_FAILURES, FAILURES_COUNT_FOR_S, START_AGAIN_AFTER_S = 16, 600.0, 2.0
 FOLD_EVERY_S = 0.05  # A fold costs about the same for few rows as for many.
-TIMER_S = 0.002  # How early a timer may fire.
 ACCEPT_SINGLE_COPY_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
 WATCH_INDEXING_EVERY_S = 0.5
@@ -280,7 +279,7 @@ class Ledger:
         while True:
             every_s = max(FOLD_EVERY_S, ledger_state.following.pause_s)
             if ledger_state.has_more.is_set():
-                await asyncio.sleep(min(ledger_state.fold_took_s, FOLD_EVERY_S))
+                await asyncio.sleep(min(ledger_state.pause_before_more_s(), FOLD_EVERY_S))
                 ledger_state.fold()
             elif (wait_s := ledger_state.folded_at + every_s - self._host.now()) < TIMER_S:
                 ledger_state.fold()
