@@ -172,6 +172,10 @@ def test_a_real_process_gives_the_same_verdict_and_is_started_again_when_killed(
         finished(review, 1, 0.3)
         return review
 
+    async def start_and_note(host, module):
+        children.append(await start(host, module))
+        return children[-1]
+
     async def ready():
         while not judging.is_ready:
             await asyncio.sleep(0.01)
@@ -189,7 +193,10 @@ def test_a_real_process_gives_the_same_verdict_and_is_started_again_when_killed(
                 assert judging.is_ready != is_killed
         running.cancel()
         await asyncio.wait([running])
+        await asyncio.gather(*(child.dismiss() for child in children))
         assert len(pids - {os.getpid()}) == 2
 
+    children, start = [], RealHost.start_child
+    monkeypatch.setattr(RealHost, "start_child", start_and_note)
     judging, expected = JudgingProcess(RealHost("ledger"), warm_up), judged(review_with(None))
     asyncio.run(story())
