@@ -30,8 +30,8 @@ KEPT_EPOCHS = (
 )
 NEWEST_A_ROUND = 2  # The current steady epoch, and a transition after it.
 OLDER_SHARE = 0.25  # Of the time, while those are always due.
-# The pause before an epoch is assessed again. The current one has none until its yield is called, nor a retired one.
-CALLED_PAUSE_S, REFERENCE_PAUSE_S, OLDER_PAUSE_S = 0.1, 0.2, 1.0
+# The least time from one assessment of an epoch to its next, unless it is retired. Sooner than a slice, little is new.
+UNDECIDED_EVERY_S, CALLED_EVERY_S, REFERENCE_EVERY_S, OLDER_EVERY_S = 0.06, 0.12, 0.2, 1.0
 LOOK_EVERY_S = 0.025
 
 
@@ -118,19 +118,19 @@ class Assessor:
     async def _take_turn(self, number: int, on_finished: Callable[[int, bool], None]) -> None:
         del self._due[number]
         self._in_hand = number
+        keep_newest(self._assessed_at, number, self._now(), KEPT_EPOCHS)
         await self._renew(number, on_finished)
         self._in_hand = None
-        keep_newest(self._assessed_at, number, self._now(), KEPT_EPOCHS)
 
     def _is_ripe(self, number: int) -> bool:
         review, found = self._judge.review, self._finished.get(number)
         if found is None or number in self._judge.retired:
             return True
         if number >= (current := review.current or 0):
-            pause_s = CALLED_PAUSE_S * (found.shown.verdict.yield_ != "undecided")
+            every_s = UNDECIDED_EVERY_S if found.shown.verdict.yield_ == "undecided" else CALLED_EVERY_S
         else:
-            pause_s = REFERENCE_PAUSE_S if number == review.reference_of(current) else OLDER_PAUSE_S
-        return self._now() >= self._assessed_at.get(number, -math.inf) + pause_s
+            every_s = REFERENCE_EVERY_S if number == review.reference_of(current) else OLDER_EVERY_S
+        return self._now() >= self._assessed_at.get(number, -math.inf) + every_s
 
     def _ask(self, numbers: Iterable[int]) -> None:
         self._due |= dict.fromkeys(numbers)

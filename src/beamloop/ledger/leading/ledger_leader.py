@@ -41,7 +41,7 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
 # Slow commits come less often, down to this period. A loop that is never idle starves judging and the hutch's indexer.
-COMMITTING_SHARE, SLOW_COMMIT_EVERY_S = 0.2, 0.09
+COMMITTING_SHARE, SLOW_COMMIT_EVERY_S = 0.3, 0.09
 FOLDED_WITH_A_COMMIT_BYTES = 100_000  # More than this, about 150 hits, is folded in a step of its own.
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
