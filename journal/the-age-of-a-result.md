@@ -83,3 +83,33 @@ Virtual disks are never busy, so the second row lacks its 100 ms. That wait and 
 Asking at every turn first failed a test in which the instrument is paused: the frames that were found meanwhile pushed out those that narrow down the counter's excess. So it stops while the counter is silent.
 
 **What stands in the way.** A move costs about five of the instrument's answers, one after another: the count, the readback that vouches for it, the order, the readback at rest and the next count. So 150 ms hold only up to answers of about 10 ms.
+
+## With the rest of the release
+
+Once judging had left the ledger's loop, one run of `ledger.freshness` was fresh for 100% of the time, at rest and with moves. The slowest 1% of stated ages were 0.26 s, and of true ones 0.22 s.
+On 16 machines with small hits, one run was fresh for 100% of the time, and passed the check on transitions.
+
+**The target of 0.25 s from capture to a viewer is missed.** One run of `system.whole_machine` on 11 cores of a busy machine, at 60% of the reducer's own rate, gave 0.28 s in the median and 0.67 s for the slowest 1%.
+It saved only 75% of the frames, and eight of the lanes' threads were waiting for a core on average. Its best seconds gave 0.23 to 0.26 s, and the first three 0.55 to 0.70 s. What follows the save takes about 0.03 s, and 0.08 s
+for the slowest 1%. So the target needs lanes that keep up from the first frame on.
+
+## Three failures on eight cores
+
+The brief's three failures at 256 x 256 and 10 kHz, with all nodes on eight cores, **still fail.** The drill takes 260 s and 17 GB of disk, or about 22 if every frame is saved. No run had a quiet machine.
+
+| Run | Saved | Fresh | Other checks |
+|---|---|---|---|
+| The whole drill, while a test suite ran on the same cores | 79% | 98.5% | No wrong answer, and no acknowledged frame lost. Three of ten verdicts were late, and two transitions took in 0.20 and 0.45 s |
+| Its first 100 s, early in this work, on eight cores of a busy machine | About 55% in the surge, and nearly all at 2 to 8% hits | | |
+| Only the surge, on the same cores, before judging left the ledger's loop | About 55% | Passed | |
+
+The surge needs more cores than there are. In that last run they were 95% busy, as follows, and eleven of the lanes' threads were waiting.
+
+| Lanes | Edge nodes | Ledgers | Child processes | Archive | Agents, store and APIs | Workers and brokers | Simulator and link |
+|---|---|---|---|---|---|---|---|
+| 3.0 | 1.6 | 0.8 | 0.5 | 0.5 | 0.6 | 0.3 | 0.3 |
+
+Alone, drawing and reducing 10,000 such frames a second with 69% hits takes 4.8 cores in blocks of 16, and 3.5 in blocks of 48. With the edge and the archive at the full rate, that makes about 11 busy cores.
+A lane that is behind could gain up to 30% by reducing several small blocks at once. That was not built.
+
+In the whole run, the two busiest lanes also lost frames after the surge, at 8% hits, which the earlier run had saved. We could not tell whether the test suite caused that, or the workers' backfill.
