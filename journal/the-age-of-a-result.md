@@ -101,7 +101,7 @@ The brief's three failures at 256 x 256 and 10 kHz, with all nodes on eight core
 |---|---|---|---|
 | The whole drill, while a test suite ran on the same cores | 79% | 98.5% | No wrong answer, and no acknowledged frame lost. Three of ten verdicts were late, and two transitions took in 0.20 and 0.45 s |
 | Its first 100 s, early in this work, on eight cores of a busy machine | About 55% in the surge, and nearly all at 2 to 8% hits | | |
-| Only the surge, on the same cores, before judging left the ledger's loop | About 55% | Passed | |
+| Only the surge, on the same cores, late in this work | About 55% | Passed | |
 
 The surge needs more cores than there are. In that last run they were 95% busy, as follows, and eleven of the lanes' threads were waiting.
 
