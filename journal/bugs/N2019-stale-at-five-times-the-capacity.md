@@ -38,5 +38,8 @@ A drill with the true `rate_hz` and a younger result is fresh 99.4% of the time 
 **A second cause.** The busier lane spent nine tenths of its time on taking and hashing blocks that it never reduced. It now sheds those unhashed, and saves about as much at five times as at twice.
 The case is still stale, for 62% of the time at twice the capacity and 96% at five times, in one run on slow cores of a busy host. [The entry](../lanes-that-share-their-cores.md#five-times-the-capacity) says why.
 
+**With [judging in a second process](../judging-in-a-second-process.md),** one run on a busy host was stale for 16% of the time at twice the capacity, and 91% at five times. Every count was right.
+The ledger has other cores than the lanes in this case. At five times the lanes saved 3,021 frames a second, against 5,324 at their capacity, and results were 1.9 s old in the median.
+
 **Test.** `tests/edge/test_overload.py::test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared`, and
 `tests/ledger/test_freshness.py::test_the_fifty_milliseconds_are_those_of_a_detector_that_is_slower_than_declared`.
