@@ -9,7 +9,7 @@
 **Cause.** The rule on waits left out the knobs that move again. The short stay showed only its upset, and still served as the reference.
 
 **Fix.** The exception is gone: no verdict rests on a stay that ended within its wait. The detail points to `beamloop compare`, which does judge the two moves together.
-If the knob was measured between the two moves, the new wait decides. Without that, the first move after `commission` got no verdict.
+If the knob was measured between the two moves, the new wait decides. Without that, the first move after `commission` got no verdict. That rule first missed a knob that had gone away and back, which only the outside case `commission_stops_all_verdicts` showed.
 
 | Option | Why not |
 |---|---|

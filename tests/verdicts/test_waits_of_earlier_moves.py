@@ -88,6 +88,14 @@ def test_a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behin
     assert review.verdict(2, 0).hit_rate == "better"
 
 
+@pytest.mark.parametrize("rested_at", [0.0, 1.0], ids=["away and back", "elsewhere"])
+def test_the_first_move_after_a_measurement_is_judged_against_its_last_short_stay(rested_at):
+    review = new_review()
+    verdicts(review, 0, level(0.2, 15), 0.0)
+    verdicts(review, 1, level(0.2, 2.7), rested_at, jet_um=Wait())
+    assert verdicts(review, 2, level(0.6, 6), 2.0, jet_um=Wait(0.8, 39))[-1].hit_rate == "better"
+
+
 def test_the_quick_statement_does_not_put_what_follows_a_jets_upset_down_to_another_knob():
     review = new_review()
     verdicts(review, 0, level(0.2, 15), 0.0)

@@ -256,11 +256,13 @@ class ShiftEvidence:
             return set()
         knobs = [knob for knob in self._moved(earlier) if knob != NO_KNOB]
         bounds = self.memory.bounds(knobs, earlier, self._waits(earlier))
-        if self.reference_of(later) == earlier:  # A knob may have been measured by just that move.
-            again = [knob for knob in self._moved(later) if knob in knobs]
-            newer = self.memory.bounds(again, later, self._waits(later))
-            bounds |= {knob: newer[knob] for knob in again}
-        return {knob for knob, bound in bounds.items() if bound.reach_s > stay.seconds}
+        waited = {knob for knob, bound in bounds.items() if bound.reach_s > stay.seconds}
+        if self.reference_of(later) != earlier:
+            return waited
+        # A knob that moves again may have been measured by just that earlier move.
+        again = [knob for knob in self._moved(later) if knob in waited]
+        newer = self.memory.bounds(again, later, self._waits(later))
+        return waited - {knob for knob in again if newer[knob].reach_s <= stay.seconds}
 
     def follows_another_wait(self, number: int, against: int) -> bool:
         """Whether its move was made within the wait of a knob that had no part in it."""
