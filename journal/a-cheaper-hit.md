@@ -57,7 +57,9 @@ These are the last code and the first, in ms a frame, in three rounds of turns e
 | The same as words | 30.0, 31.9, 33.7 | 26.6, 30.7, 28.4 | 0.90 | 22.8, 23.5, 22.8 | 19.0, 20.8, 19.7 | 0.86 |
 | 256 x 256, 60% hits | 0.48, 0.59, 0.57 | 0.48, 0.57, 0.57 | 0.99 | 0.40, 0.36, 0.37 | 0.39, 0.35, 0.38 | 0.99 |
 
-So a blank has won back the 7 to 10% that [N3112](bugs/N3112-a-module-stored-a-photon-high.md) cost. Processors of Intel's were not measured, and with AVX-512 they now divide where they multiplied.
+Under `pixel_path`, with one core for each machine and while the full tests ran beside it, the lane took 10.1 and 7.3 ms a hit before, and 7.3 and 6.8 now, in turn. Those runs scatter too much to add anything.
+
+A blank has won back the 7 to 10% that [N3112](bugs/N3112-a-module-stored-a-photon-high.md) cost. Processors of Intel's were not measured, and with AVX-512 they now divide where they multiplied.
 
 Rows, peaks and decoded pixels were identical on these frames, and on 150 random detectors with every type of pixel, flags, masks and limits on values.
 The exception is the intensity of some broad spots, which moved by up to 0.00006 photons. Stored bytes changed by under 0.2%.
