@@ -15,6 +15,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [The surge at full size, on sixteen edge machines](the-surge-at-full-size.md)
 - [Where the time goes in the surge, on 16 edge machines and 400 workers](where-the-time-goes.md)
 - [Release 0.7.0 on many machines: power losses, the surge and 35.7 kHz](release-0.7.0-at-scale.md)
+- [The surge on sixteen machines, after the speed work](the-surge-after-0.7.0.md)
 
 ## Reducing frames
 
@@ -32,6 +33,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [The first start on two cores](first-start.md)
 - [Constants for each storage cell](bursts.md)
 - [What a hit costs the reducer](cost-of-a-hit.md)
+- [A cheaper hit, in the same format](a-cheaper-hit.md)
 - [The lane at the limit](the-lane-at-the-limit.md)
 
 ## Sending frames
@@ -44,10 +46,13 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [What the pipeline adds to the reducer, at 2% hits](frame-overheads.md)
 - [Where a hit's processor time goes](hit-path.md)
 - [The pixels' path inside one node](one-node-s-pixel-path.md)
+- [Writing new segments over trimmed ones](reused-files.md)
+- [What a small save costs an edge node](small-saves.md)
 - [Lanes that fall behind](lanes-that-fall-behind.md)
 - [Several processes for the pixels of one machine](logs-on-a-machine.md)
 - [When a lane sends a frame again, and what credit is for](lane-credit.md)
 - [Overload costs frames, not freshness](overload.md)
+- [Frames come before work that can wait](frames-come-first.md)
 - [The redesign of sending](sending.md)
 - [Rows go ahead of their pixels](rows-ahead.md)
 - [A share of a full network for rows](a-share-for-rows.md)
@@ -117,6 +122,9 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [A ledger that comes back with an old or empty disk](ledger-catch-up.md)
 - [The ledger's processor time at 60% hits](ledger-cpu.md)
 - [The leading ledger in a surge](the-leader-in-a-surge.md)
+- [Judging in a second process](judging-in-a-second-process.md)
+- [A brief fold: the rest of the leading ledger's loop](a-brief-fold.md)
+- [The age of a result](the-age-of-a-result.md)
 - [A ledger that ended by itself](ledger-crashes.md)
 - [Ledger failover without a step backwards](ledger-failover.md)
 - [A ledger that keeps every frame, in bounded memory](ledger-memory.md)

@@ -20,7 +20,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N605](N605-nodes-wrongly-said-to-be-off.md) | L | beyond fixing |
 | [N606](N606-two-disks-that-are-one.md) | 3 | fixed |
 | [N607](N607-the-frames-of-another-past-were-in-no-epoch.md) | 2 | fixed |
-| [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | 2 | open |
+| [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | 2 | fixed in part |
 | [N609](N609-jump-of-the-energy-by-hand.md) | 1 | fixed |
 | [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | fixed |
 | [N611](N611-reused-buffer-outside-the-sample.md) | 2 | fixed |
@@ -38,7 +38,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | fixed |
 | [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
 | [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
-| [N626](N626-counter-that-reads-high.md) | 1 | fixed |
+| [N626](N626-counter-that-reads-high.md) | 1 | open |
 | [N627](N627-undeclared-lags.md) | 2 | fixed in part |
 | [N628](N628-series-got-a-second-run.md) | 1 | fixed |
 | [N629](N629-forgotten-series-was-never-counted.md) | 1 | fixed |
@@ -63,7 +63,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | N648 | S | open |
 | [N649](N649-times-are-inferred-from-the-counter.md) | 3 | open |
 | [N650](N650-trials-trusted-a-knob-that-seemed-calm.md) | 1 | fixed |
-| [N651](N651-trials-trust-a-declared-0.md) | 2 | open |
+| [N651](N651-trials-trust-a-declared-0.md) | 2 | fixed |
 | N652 | S | open |
 | [N653](N653-a-trial-misses-a-slow-effect.md) | L | beyond fixing |
 | [N654](N654-move-undid-a-recent-turn.md) | 2 | beyond fixing |
@@ -108,7 +108,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N693](N693-the-merge-does-not-keep-up-with-6000-hits-a-second.md) | 2 | fixed |
 | [N694](N694-the-prediction-ignored-masks-and-said-enough-by-itself.md) | 2 | fixed |
 | [N695](N695-differences-from-dials-on-real-frames.md) | 2 | fixed |
-| [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | open |
+| [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | fixed |
 | [N697](N697-an-export-without-a-node-lacks-what-only-that-node-knows-of.md) | L | beyond fixing |
 | [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
 | N699 | S | open |
@@ -260,7 +260,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1047](N1047-a-repair-beside-an-old-head-lowered-coverage.md) | 1 | fixed |
 | [N1048](N1048-a-folder-that-was-copied-again-kept-the-last-teams-tokens.md) | 1 | fixed |
 | [N1049](N1049-forgotten-series-got-a-later-setting.md) | 1 | fixed |
-| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | fixed in part |
+| [N1050](N1050-restarted-nodes-first-copies-counted-as-two.md) | 2 | fixed |
 | [N1051](N1051-a-metric-of-photons-hid-the-hits-whose-pixels-came-late.md) | 2 | fixed |
 | [N1052](N1052-one-flat-basis-of-a-plug-in-stopped-every-export.md) | 2 | fixed |
 | [N1053](N1053-small-step-went-to-zero.md) | 1 | fixed |
@@ -323,7 +323,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1155](N1155-one-shots-mask-refused-a-replay.md) | 3 | fixed |
 | [N1156](N1156-a-stray-gave-an-ended-series-a-tail.md) | 2 | fixed |
 | [N1157](N1157-single-shots-misdated-the-next-series.md) | 2 | fixed |
-| [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | 3 | open |
+| [N1162](N1162-a-hold-chased-a-drop-out-that-began-during-a-move.md) | 3 | fixed |
 | [N1163](N1163-both-ledgers-stood-by-after-a-restart.md) | 2 | fixed |
 | [N1164](N1164-use-failed-before-the-first-result.md) | 3 | fixed |
 | [N1202](N1202-forgotten-series-is-dated-late.md) | 3 | beyond fixing |
@@ -356,7 +356,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1423](N1423-a-stop-withdrew-a-manual-request-silently.md) | 2 | fixed |
 | [N1424](N1424-the-waiting-half-of-a-move-ignored-a-person.md) | 2 | fixed |
 | [N1425](N1425-a-cancel-stranded-a-half-written-turn.md) | 2 | fixed |
-| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | open |
+| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | 3 | fixed in part |
 | [N1427](N1427-a-cancelled-tune-was-reported-as-stalled.md) | 3 | fixed |
 | [N1450](N1450-page-retries-a-start-in-silence.md) | 3 | fixed |
 | [N1520](N1520-a-closed-shutter-was-not-dark.md) | 2 | fixed |
@@ -414,7 +414,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N1900](N1900-a-rolled-back-machine-opened-an-old-store.md) | 1 | fixed |
 | [N1901](N1901-the-watermarks-keepers-lay-in-too-few-racks.md) | 1 | fixed |
 | [N1902](N1902-two-full-disks-kept-the-store-sealed.md) | 2 | fixed |
-| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | open |
+| [N1903](N1903-a-rolled-back-rack-opens-an-old-store.md) | 1 | fixed |
 | [N2001](N2001-a-wrong-mask-erased-acknowledged-pixels.md) | 1 | fixed |
 | [N2002](N2002-wrong-threshold-discards-every-crystal.md) | 1 | fixed |
 | [N2003](N2003-advice-missed-a-jump-of-the-beam.md) | 1 | fixed |
@@ -452,7 +452,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | fixed |
 | [N2161](N2161-read-only-credentials-stopped-a-machine.md) | 1 | fixed |
 | [N2162](N2162-an-edge-machine-with-a-new-disk-was-refused.md) | 2 | fixed |
-| [N2163](N2163-a-hard-link-makes-a-folder-look-copied.md) | 3 | open |
+| [N2163](N2163-a-hard-link-makes-a-folder-look-copied.md) | 3 | fixed |
 | [N2180](N2180-stall-barred-moves-for-good.md) | 2 | fixed |
 | [N2181](N2181-unsaved-frames-were-never-captured.md) | 2 | fixed |
 | [N2182](N2182-turn-during-a-rest-skipped-its-wait.md) | 2 | fixed |
@@ -506,7 +506,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2660](N2660-moving-beside-a-late-stop.md) | 3 | fixed |
 | [N2720](N2720-a-retried-stop-halted-a-later-move.md) | 3 | fixed |
 | [N2721](N2721-a-burst-on-slow-disks-waits-to-be-counted.md) | 3 | open |
-| [N2722](N2722-an-added-node-ended-at-its-start.md) | 3 | open |
+| [N2722](N2722-an-added-node-ended-at-its-start.md) | 3 | fixed |
 | [N2740](N2740-late-images-were-dated-by-their-arrival.md) | 3 | fixed |
 | [N2741](N2741-a-table-silently-lacked-frames-on-silent-nodes.md) | 2 | fixed |
 | [N2742](N2742-near-misses-read-zero-while-the-history-was-read.md) | 3 | fixed |
@@ -516,16 +516,20 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2780](N2780-a-backlog-of-short-series-never-cleared.md) | 2 | fixed |
 | [N2781](N2781-a-busy-ledger-never-gave-the-whole-history.md) | 3 | fixed |
 | [N2800](N2800-a-late-stream-splits-a-run-at-a-restart.md) | 2 | fixed |
-| [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | open |
-| [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | open |
+| [N2820](N2820-a-starved-archive-node-keeps-its-share.md) | 3 | fixed |
+| [N2821](N2821-a-ledger-that-stood-down-does-not-relieve.md) | 3 | fixed |
 | [N3001](N3001-one-file-server-passed-for-two-disks.md) | 2 | fixed in part |
 | [N3004](N3004-restored-batches-lacked-pixels.md) | 2 | fixed |
+| [N3007](N3007-acknowledgements-slowed-at-10-khz.md) | 3 | fixed in part |
+| [N3009](N3009-a-surge-needs-a-whole-core-of-the-ledger.md) | 2 | fixed |
 | [N3010](N3010-near-misses-take-half-of-the-disk.md) | 2 | open |
 | [N3013](N3013-unknown-knob-had-no-lag.md) | 2 | fixed |
 | [N3019](N3019-a-refused-table-broke-off.md) | 2 | fixed |
+| [N3020](N3020-stale-while-a-backlog-clears.md) | 2 | fixed |
 | [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | 2 | open |
 | [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | 2 | open |
 | [N3027](N3027-acquisitions-that-were-set-back-were-refused.md) | 2 | fixed in part |
+| [N3032](N3032-a-restarted-scan-was-called.md) | 2 | fixed |
 | [N3034](N3034-commissioning-found-upsets-that-were-not-there.md) | 2 | fixed |
 | [N3040](N3040-scales-of-a-time-series.md) | 2 | open |
 | [N3041](N3041-conditions-that-stay.md) | 2 | open |
@@ -542,11 +546,11 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3109](N3109-trimming-deleted-rows.md) | 2 | fixed |
 | [N3110](N3110-acknowledged-frames-were-briefly-called-missing.md) | 2 | fixed |
 | [N3111](N3111-half-built-connection.md) | 3 | fixed |
-| [N3112](N3112-a-module-stored-a-photon-high.md) | 1 | fixed |
+| [N3112](N3112-a-module-stored-a-photon-high.md) | 1 | fixed in part |
 | [N3113](N3113-lanes-stopped-reducing.md) | 2 | fixed |
-| [N3114](N3114-workers-take-cores-while-lanes-lose-frames.md) | 2 | open |
+| [N3114](N3114-workers-take-cores-while-lanes-lose-frames.md) | 2 | fixed |
 | [N3115](N3115-new-series-lengthened-transitions.md) | 3 | fixed in part |
-| [N3116](N3116-the-ledger-waits-behind-the-lanes.md) | S | open |
+| [N3116](N3116-the-ledger-waits-behind-the-lanes.md) | S | fixed |
 | [N3120](N3120-final-verdicts-were-erased-while-two-edge-nodes-were-silent.md) | 1 | fixed |
 | [N3121](N3121-old-epochs-lost-their-coverage-while-two-edge-nodes-were-silent.md) | 1 | fixed |
 | [N3122](N3122-two-api-processes-disagreed-on-an-old-epoch.md) | 1 | fixed |
@@ -662,13 +666,13 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3502](N3502-pulses-without-a-frame-gave-values-to-another-round.md) | 1 | fixed in part |
 | [N3503](N3503-a-stall-erased-the-values-of-earlier-rounds.md) | 1 | fixed |
 | [N3504](N3504-a-drifting-jitter-passed-for-the-whole-delay.md) | 1 | fixed |
-| [N3505](N3505-no-table-once-the-gateway-has-died.md) | 2 | open |
+| [N3505](N3505-no-table-once-the-gateway-has-died.md) | 2 | fixed |
 | [N3506](N3506-a-gap-passed-values-to-the-next-round.md) | 1 | fixed |
 | [N3511](N3511-failed-change-let-near-misses-fill-the-disk.md) | 2 | fixed |
 | [N3512](N3512-long-outage-ended-the-steady-epoch.md) | 3 | fixed |
 | [N3513](N3513-flow-knobs-passed-for-positions.md) | 2 | fixed |
 | [N3514](N3514-new-agent-lengthened-a-transition.md) | 3 | fixed in part |
-| [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | 2 | open |
+| [N3521](N3521-second-move-is-credited-with-the-firsts-effect.md) | 2 | fixed |
 | [N3522](N3522-steps-within-waits-were-never-learnt.md) | 2 | fixed |
 | [N3523](N3523-a-second-signal-left-the-knob-away.md) | 3 | fixed |
 | [N3524](N3524-resuming-revoked-a-newer-measurement.md) | 3 | fixed |
@@ -679,16 +683,16 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3535](N3535-final-epochs-reopen-when-silent-nodes-return.md) | 3 | fixed |
 | [N3541](N3541-cell-255-of-other-detectors-was-dropped.md) | 2 | fixed in part |
 | [N3542](N3542-machines-masked-the-whole-detector.md) | 2 | fixed in part |
-| [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | 3 | open |
-| [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | 3 | open |
-| [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | 2 | open |
+| [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | 3 | fixed |
+| [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | 3 | fixed |
+| [N3545](N3545-like-acquisitions-are-joined-without-a-mark.md) | 2 | fixed |
 | [N3551](N3551-resuming-twice-overwrote-settings.md) | 2 | fixed |
 | [N3552](N3552-resumed-export-elsewhere.md) | 2 | fixed |
 | [N3553](N3553-a-slow-disk-hid-the-added-nodes.md) | 2 | fixed |
 | [N3554](N3554-a-shadow-passed-for-a-fall.md) | 1 | fixed |
 | [N3555](N3555-cluster-file-without-a-last-newline.md) | 3 | fixed |
 | [N3556](N3556-real-bright-frames-lost-a-photon.md) | 1 | fixed |
-| [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | 2 | open |
+| [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | 2 | fixed in part |
 | [N3561](N3561-lost-pixels-dated-an-outage-from-the-start-of-its-epoch.md) | 2 | fixed |
 | [N3562](N3562-a-returning-api-process-prolonged-an-outage.md) | 2 | fixed |
 | [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | 3 | open |
@@ -697,3 +701,17 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3572](N3572-wait-gave-up-on-a-knob-without-a-wait.md) | 2 | fixed |
 | [N3573](N3573-find-best-failed-without-a-time-limit.md) | 3 | fixed |
 | [N3581](N3581-empty-nodes-did-not-ask-added-edge-nodes.md) | 2 | fixed |
+| [N3621](N3621-strays-are-read-again-and-again-with-new-frames.md) | 3 | fixed |
+| [N3641](N3641-inherited-watermarks-were-too-young.md) | 3 | fixed |
+| [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md) | 1 | open |
+| [N3643](N3643-an-opening-waited-for-retired-nodes.md) | 3 | fixed |
+| [N3661](N3661-a-slow-backlog-silences-a-nodes-feed.md) | 2 | fixed |
+| [N3721](N3721-values-ahead-of-their-frames-reached-other-runs.md) | 1 | fixed |
+| [N3722](N3722-quick-statement-credited-another-knob.md) | 2 | fixed |
+| [N3723](N3723-a-value-took-the-tolerance-of-its-namesake.md) | 2 | fixed |
+| [N3724](N3724-a-halt-at-rest-let-the-move-run.md) | 2 | fixed |
+| [N3725](N3725-a-failed-stop-function-passed-for-a-stop.md) | 2 | fixed |
+| [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | 3 | open |
+| [N3742](N3742-gateways-of-two-releases-split-an-acquisition.md) | 2 | fixed |
+| [N3761](N3761-status-hid-a-new-warning.md) | 3 | fixed |
+| [N3762](N3762-a-drained-node-said-that-it-was-not.md) | 3 | fixed |
