@@ -33,7 +33,7 @@ class WaitBench(TrialBench):
     """Two agents and two API processes, and a knob that declares no upset. `trial` is what the second sees."""
 
     def __init__(self, after_a_move):
-        super().__init__(upset_s=None, agents=2, edges=2)
+        super().__init__(upset_s=None, kind="jet", agents=2, edges=2)
         self.ledger = UpsetLedger(self)
         self._into_epoch_s = 1.0 if after_a_move else 7.0  # A turn takes about 5.5 s.
 
