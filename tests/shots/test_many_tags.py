@@ -11,7 +11,9 @@ from tests.ledger.test_tags import chances, check_truth, tagged_hutch  # noqa: F
 
 def test_each_of_many_tags_is_counted_exactly_and_known_to_its_data_set(chances, monkeypatch):  # noqa: F811
     names, states, fold = tuple(f"d{n}" for n in range(MAX_TAGS)), [], LedgerState.fold
-    monkeypatch.setattr(LedgerState, "fold", lambda state: fold(state) or states.append(state))
+    monkeypatch.setattr(
+        LedgerState, "fold", lambda state, **more: fold(state, **more) or states.append(state)
+    )
     hutch = tagged_hutch(TagsConfig(names, "frame").tagging)
     hutch.unsent = lambda frames: frames % MAX_TAGS == MAX_TAGS - 2
 
