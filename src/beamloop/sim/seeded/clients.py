@@ -15,6 +15,8 @@ from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command
 from beamloop.model.results import STALE_AFTER_S, Result
+from beamloop.net.calls import Router
+from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.sim.checks.record import Json
 from beamloop.sim.virtual import World
@@ -33,8 +35,11 @@ class Clients:
         """An API process without its HTTP. Viewers run inside it, and so share its fate."""
         with closing(open_store(host, cluster)) as store:
             self.feeds[node.name] = Feed(host, store)
+            # The stored format is raised only once every API process has said that it knows the new one.
+            answer_health(router := Router(), Health)
             try:
-                await self.feeds[node.name].run()
+                async with host.listen(node.health_address, router):
+                    await self.feeds[node.name].run()
             finally:
                 del self.feeds[node.name]
 
