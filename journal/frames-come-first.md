@@ -92,6 +92,12 @@ We first blamed the queue on that machine's link. A model of 16 machines with on
 
 In that run the archive's own disks were full 5 s after the beam. So 72,000 hits kept one copy, and the ledger calls no later pixels lost while an epoch has such hits. Seven epochs therefore did not become final.
 
+### Repair after a restart
+
+The test that asks for 80% of a full network after a restart failed by a hair, with 171.0 hits a second against 171.4. No change had made it worse: over five seeds, the code from before this work gave 170 to 181, and today's 171 to 181.
+Repair of the first copies that the node had kept took half of its link. Resting between chunks changed nothing, since one chunk lasted the whole time. Now those batches go one by one, with rests, while the network is full
+and in the first 2 s of a start. That gives 192 to 196. **It costs time for a last copy:** what a node finds alone at its start is copied up to 2 s later, and at half the speed on a full network.
+
 ## Waits in an overload
 
 A lane holds 125 blocks of 32 MB. It kept the shallowest of the last 5 s, went back for them now and then, and saved them all when the beam ended. Now it passes over what is older than 1 s,
@@ -127,8 +133,13 @@ still has 5 s of them saved after the beam. Dropping those would meet the target
 | **At -15, the loop alone, and the hutch's indexer gives way** | 28; 29% | 0; 0% | 1.43; 1.50 |
 
 We had blamed the lanes. But lowering them did nothing: edge nodes, agents and the store run at -15, and take 1.2 of these cores. It costs the lanes about 0.1 core. Without the privilege, which the service file grants, nothing is gained.
+The judging process has since been put ahead too, since it starved behind the loop on a shared core. One run then gave 23%.
 
 ## A slow archive node
 
 Every 10 s each archive node notes what the archive lacks. A stream with batches that were lacking twice running is also pulled by a node that has none such, from its newest end
 ([N2820](bugs/N2820-a-starved-archive-node-keeps-its-share.md)). Taking the stream from its owner was rejected: after an outage all nodes are late, and the first to finish would get everything.
+
+## A seed that failed
+
+Seed 570011 left a late series without an epoch. That needs the stored format to be raised, which waits for every API process's health, and the seeded simulation's stand-in never answered. It does now, and the failing commit then passes.

@@ -63,8 +63,8 @@ and its rate is not limited by the window alone.
 
 Fetches of 16 MiB for the archive, in place of 4, gave 471 hits/s against 458 with records made beforehand, and a lag of 0.8 s against 1.6. They were kept.
 
-On a full network, [repairing what a node finds alone at its start with rests between](experiments/gentler_repair_at_start.patch) acknowledged 184 hits a second after a restart, against 170. It was left out, since it halves the
-speed at which a last copy is repaired there.
+On a full network, repairing what a node finds alone at its start with rests between acknowledged 184 hits a second after a restart, against 170. It was left out, since it halves the
+speed at which a last copy is repaired there. [It was taken later](frames-come-first.md#repair-after-a-restart).
 
 ## Where that leaves the targets
 

@@ -6,8 +6,8 @@ for good, or whether it knows. A copy in the same rack or machine counts only wh
 What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
 comparison. What the archive has lately said it holds twice comes after live frames.
 
-What a node finds with one copy when it starts is mostly what it had kept on a full network. While that is still full,
-those batches take one connection, and so share the link equally with new ones.
+What a node finds with one copy when it starts is mostly what it had kept on a full network. While that may still be
+full, those batches go one by one with rests between, and so take about a quarter of the link.
 
 While no node has room for pixels, the batches that never have any are still copied: rows, outcomes and the control log.
 
@@ -41,6 +41,8 @@ FEW_BATCHES = 16
 ARCHIVED_SHARE = 0.15
 ARCHIVED_CHUNK_BYTES = 2 << 20
 LONGEST_REST_S = 1.0
+# From a start. By then lanes have come back, and a full network has shown itself.
+NETWORK_KNOWN_AFTER_S = 2.0
 
 
 class Repair:
@@ -56,6 +58,7 @@ class Repair:
             None  # Of what the others held then, at the first: all not yet seen twice.
         )
         self._alone_at_start: BatchSet | None = None
+        self._started_at = self._host.now()
         self._under_way = BatchSet()
         self._copied = BatchSet()  # Since the comparison began, so the peers' answers may not show them yet.
         self._failed_at: dict[Peer, float] = {}
@@ -80,6 +83,7 @@ class Repair:
         return len(doubtful | self._writer.deferred | (self._inherited or BatchSet()))
 
     async def run(self) -> None:
+        self._started_at = self._host.now()
         async with asyncio.TaskGroup() as tasks:
             for copier in range(COPIES_AT_ONCE):
                 tasks.create_task(keep_trying(partial(self._copy_quickly, copier), pause_s=0))
@@ -122,25 +126,31 @@ class Repair:
             while peer := self._taker() or self._taker(of_rows=True):
                 async with self._choosing:
                     wanted = self._urgent() - self._under_way
-                    if copier and self._alone_at_start and (self._writer.narrow or not self.repaired_batches):
-                        wanted -= self._alone_at_start
+                    sparing = (
+                        self._writer.narrow or self._host.now() < self._started_at + NETWORK_KNOWN_AFTER_S
+                    )
+                    if sparing and (pressing := wanted - (self._alone_at_start or BatchSet())):
+                        wanted, sparing = pressing, False
                     if not peer.accepting:
                         wanted = of_streams(wanted, lambda stream: stream_kind(stream) != Kind.FRAMES)
-                    if not wanted:
+                    if not wanted or (sparing and copier):
                         return
                     with_pixels = wanted & self._log.whole
                     pixels = bool(with_pixels)
                     segment, entries = await self._log.choose(
-                        with_pixels or wanted, pixels=pixels, max_bytes=CHUNK_BYTES
+                        with_pixels or wanted, pixels=pixels, max_bytes=1 if sparing else CHUNK_BYTES
                     )
                     self._under_way.update(chosen := ids_of(entries))
                 if peer not in callers:
                     callers[peer] = stack.enter_context(peer.transfer())
+                began = self._host.now()
                 try:
                     batches = await self._log.read_entries(segment, entries, pixels=pixels)
                     await self._send(batches, peer, callers[peer])
                 finally:
                     self._under_way -= chosen
+                if sparing:
+                    await asyncio.sleep(min(self._host.now() - began, LONGEST_REST_S))
 
     async def _copy_gently(self) -> None:
         await self._compared.wait()
