@@ -23,7 +23,7 @@ A lane that is behind, and whose threads wait for a core, *claims* its cores for
 | Four hits a second, urgent ones without a limit, and a niceness of 19 | 0.55 |
 | The same, but only the first 200 urgent hits | 0.60 |
 | One hit a second, and 0.25 s of processor time for urgent ones | 0.45; 0.27 |
-| **The same with 0.15 s, at the old niceness** | Not yet run |
+| **The same with 0.15 s, at the old niceness** | 0.06; 0.05, on a quieter machine |
 
 We had assumed that urgent hits are few. But an epoch stays urgent until 6 s of its frames are counted, which takes 20 s when most are lost. And a hit that does not index costs twenty times
 as much as one that does, so only processor time is a useful bound.
