@@ -71,3 +71,8 @@ To hold 80% of the reducer's own rate, all that is not reducing must fit 6.4 of 
 
 A node that saves only eight times a second still takes 0.16 to 0.19 cores here, or 0.24 if it keeps the watermark. Only fewer kinds of message would lower that: one heartbeat between two nodes that carries holdings, health and probes together.
 The drill's own host adds a call on a thread to each commit, and reads a file a hundred times a second. We left that alone, so that the benchmark measures what it did.
+
+## A test that these changes tipped
+
+`test_every_link_carries_second_copies_soon_after_a_restart` wants over 171.4 hits a second, and its one run fell from 181 to 171. Five seeds of the world gave 168.5 to 181 before the change, with a mean of 175.4, and 169 to 179 after it, with a mean of 175.1.
+So nothing had become slower, and the old code failed one of them too. The test now holds the mean of five runs to the same limit.
