@@ -109,3 +109,36 @@ No change hid a loss or a wrong count. No scenario changed.
 The tests fixed the jet's noise but not that draw, so a failure could not be replayed. Over 100 draws, a jet without an upset was given one of 0.8 or 2.8 s four times, and one of 1.5 s was given 2.8 s twice.
 None of those 200 was too short. So chance makes about 3% of such measurements too long, which only makes verdicts wait. The failing case itself was not counted.
 The tests now fix the draw with the seed 0, the first that we tried. Their limits are unchanged.
+
+## A fifth reading: the speed work after 0.7.0
+
+A model that wrote none of them read every changed or deleted line of the tests, the simulator, the audit and the benchmarks since 58371d50, and the new tests that use real time, files or processes.
+It ran only single tests in virtual time. No change hid a loss or a wrong answer. No scenario, seed or checker changed, and no benchmark's load became lighter.
+
+| Looser | What had changed | Now |
+|---|---|---|
+| `adapters/jungfrau_ports`, the longest wait | It checked the ring's limit, and no longer the frames that really wait | It checks both. At most 295 wait, where 306 are allowed |
+| The same test, "the lanes never run dry" | At least 125 frames wait, not 250 | It stands. The queue is half as long by design, and its least is 140 |
+| `net/bulk`, large copies are checked off the loop | Its hit of 600 kB became "just over the code's limit", which would follow any rise of that limit | It names 2 MiB. **Up to that size, the loop now does the hashing,** where the limit was 256 KiB |
+| Two new expected failures in `control/high_counter` | They were not strict, and any error would have satisfied them | Both are strict, and need a failed assertion |
+| The audit's plan `trials` | The plan was unchanged, but a trial of a jet knob now outlasts its 25 s. So "ends at the winner" had nothing to check | With `--trials`, its knob has the kind `timing`, which takes the old path. The plan was not run again |
+
+These stand, because the product now does less on purpose:
+
+| Test | What it no longer demands |
+|---|---|
+| `control/dead_racks`, and a deleted test of `control/lone_rack` | That a hutch of two racks opens its store after a restart beside a dead rack. That opening was N1903. The tests now demand the wait, and the way out by `retire` |
+| `adapters/jungfrau_acquisitions` | That a backlog of like acquisitions without ids counts if no port lost anything. Those sound frames are now in doubt, and enter no verdict or merge (N3545) |
+| Trials in `api/hutch`, `api/trial_runner`, the demo and most rows of `benchmarks.verdicts.trials` | That a jet knob with `upset_s = 0` gets a quick trial. Their knob now has the kind `timing`, so **their times say nothing of a jet knob**, which takes seven times as long for a twofold change. Its trials are tested only in virtual time |
+| `edge/outbox` | That a lane gives way to its node at once. A record must now be 0.3 s late, and the test has a case on each side of that |
+
+The rest is as strict or stricter. `science/pixel_formats` drops two ways of dividing that the kernel no longer uses. `members/earlier_experiments` had asked for frames whose every copy it had destroyed.
+`members/system` waits until the API lists both retired nodes, and then asserts what it did. Half of the old expected failure on a JUNGFRAU's lost first frame now passes, and the other half is still expected to fail (N3741).
+
+**Promises.** The bound on a result's age now assumes that monotonic clocks keep running at about the same rate, which the code takes as 1%. That assumption is new, and the guarantees state it.
+They now also say that a JUNGFRAU's first frames can go uncaptured, which only its how-to page said.
+
+**What the seeded simulation does not see.** Its disks never reuse a file, and its judging child runs inside the ledger's process. `storage/reused_files` and one test on a real child cover those.
+
+**Chance.** No new test has a limit in wall time. The new property test of ages also passed 1,500 fresh draws. `control/copied_folders` now needs a temporary folder that records times of birth,
+and `storage/reused_files` one that grants leases, as ext4 does. Elsewhere they would fail every time.

@@ -153,7 +153,8 @@ def overloaded(hold_s, capacity_hz, rate_hz=2200, n_slots=3300):
 def test_only_a_lasting_overload_shortens_the_queue():
     limits, skipped, lent = overloaded(0, lambda now: 1000 if now < 30 else 4000)
     assert set(limits[: skipped.nonzero()[0][0] + 100]) == set(limits[3100:]) == {3300}
-    assert limits[skipped.nonzero()[0][0] + 110 : 3000].max() <= 306  # No frame waits for over 0.3 s,
+    assert limits[skipped.nonzero()[0][0] + 110 : 3000].max() <= 306
+    assert lent[800:3000].max() <= 306  # No frame waits for over 0.3 s,
     assert lent[800:3000].min() > 125  # and the lanes never run dry.
 
 

@@ -94,12 +94,20 @@ def test_timestamps_that_stood_still_in_a_pause_mislead_only_until_the_counter_b
     assert max(beyond_after_a_pause_without_time(from_s=TOO_HIGH / RATE_HZ + 0.6)) <= 0
 
 
-@pytest.mark.xfail(reason="Until they are belied, its frames look like a backlog from before the pause.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Until they are belied, its frames look like a backlog from before the pause.",
+)
 def test_timestamps_that_stood_still_in_a_pause_never_mislead():
     assert max(beyond_after_a_pause_without_time(from_s=0)) <= 0
 
 
-@pytest.mark.xfail(reason="It gives the same readings and records as a sound counter whose lanes are behind.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="It gives the same readings and records as a sound counter whose lanes are behind.",
+)
 def test_a_counter_that_counts_on_in_a_pause_confirms_no_frame_before_it_is_taken():
     found = reaches(PATTERNS["a pause of 1 s"], counted=EVEN, too_high=0)
     assert max(reach - taken for reach, taken in found) <= 0

@@ -153,7 +153,7 @@ def test_bytes_on_their_way_show_a_full_network_only_once_they_have_waited():
 def test_large_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811
     if run.kind == "virtual":
         pytest.skip("it has no threads")
-    parts, hashed, checksum_of = batch_of(0, wire.HASH_IN_PLACE_BYTES + 8).parts(), [], wire.checksum_of
+    parts, hashed, checksum_of = batch_of(0, (2 << 20) + 8).parts(), [], wire.checksum_of
     monkeypatch.setattr(wire, "checksum_of", lambda it: hashed.extend(map(len, it)) or checksum_of(it))
 
     async def take(*_):
