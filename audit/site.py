@@ -43,7 +43,9 @@ def write_site(folder, settings, instrument, options):
             "readback_lag_s": READBACK_LAG_S,
             "counter_lag_s": COUNTER_LAG_S,
             "knobs": {
-                "jet_um": {"limits": [-LIMIT, LIMIT], "lag_s": 0.0, "upset_s": 0.0},
+                "jet_um": {"limits": [-LIMIT, LIMIT], "lag_s": 0.0, "upset_s": 0.0}
+                # A trial of a jet knob would reach its time limit, and never a winner.
+                | ({"kind": "timing"} if options.trials else {}),
                 "valve": {"limits": [-LIMIT, LIMIT], "lag_s": options.lag_s},
                 MANUAL: {"limits": [-LIMIT, LIMIT], "lag_s": options.lag_s, "manual": True, "start": 0.0},
             },

@@ -135,6 +135,10 @@ These stand, because the product now does less on purpose:
 The rest is as strict or stricter. `science/pixel_formats` drops two ways of dividing that the kernel no longer uses. `members/earlier_experiments` had asked for frames whose every copy it had destroyed.
 `members/system` waits until the API lists both retired nodes, and then asserts what it did. Half of the old expected failure on a JUNGFRAU's lost first frame now passes, and the other half is still expected to fail (N3741).
 
+The seeded simulation changed after seed 570011 had failed: its API processes now answer for their health, as real ones do. That mends the stand-in, and the checker is the same. A series that turns up late
+needs a newer stored format, which is raised only once every storing node has answered. That wait was already in the product.
+The new default `kind = "timing"` of the trials' fixture also took the wait out of `api/trial_waits`, which failed and has its jet knob back. No other user of the fixture declares a wait with that kind.
+
 **Promises.** The bound on a result's age now assumes that monotonic clocks keep running at about the same rate, which the code takes as 1%. That assumption is new, and the guarantees state it.
 They now also say that a JUNGFRAU's first frames can go uncaptured, which only its how-to page said.
 
