@@ -9,6 +9,7 @@ def add_site_options(parser):
     parser.add_argument("--lag-s", type=float, default=0.2, help="of the valve and of the manual knob")
     parser.add_argument("--poison", action="store_true", help="some hits hang or kill the indexer")
     parser.add_argument("--port", type=int, default=FIRST_PORT, help="the first of 60 ports")
+    parser.set_defaults(trials=False)  # For a site that is written before its load is chosen.
 
 
 def add_load_options(parser):

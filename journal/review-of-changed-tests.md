@@ -113,15 +113,16 @@ The tests now fix the draw with the seed 0, the first that we tried. Their limit
 ## A fifth reading: the speed work after 0.7.0
 
 A model that wrote none of them read every changed or deleted line of the tests, the simulator, the audit and the benchmarks since 58371d50, and the new tests that use real time, files or processes.
-It ran only single tests in virtual time. No change hid a loss or a wrong answer. No scenario, seed or checker changed, and no benchmark's load became lighter.
+It ran only single tests in virtual time. No change hid a loss or a wrong answer. No scenario or checker changed, and no benchmark's load became lighter.
 
 | Looser | What had changed | Now |
 |---|---|---|
+| `edge/short_machines`, second copies after a restart | After it failed, it took the mean of five seeds in place of its one run | The old test, which passes, since repair now leaves more of the link to new copies |
 | `adapters/jungfrau_ports`, the longest wait | It checked the ring's limit, and no longer the frames that really wait | It checks both. At most 295 wait, where 306 are allowed |
 | The same test, "the lanes never run dry" | At least 125 frames wait, not 250 | It stands. The queue is half as long by design, and its least is 140 |
 | `net/bulk`, large copies are checked off the loop | Its hit of 600 kB became "just over the code's limit", which would follow any rise of that limit | It names 2 MiB. **Up to that size, the loop now does the hashing,** where the limit was 256 KiB |
 | Two new expected failures in `control/high_counter` | They were not strict, and any error would have satisfied them | Both are strict, and need a failed assertion |
-| The audit's plan `trials` | The plan was unchanged, but a trial of a jet knob now outlasts its 25 s. So "ends at the winner" had nothing to check | With `--trials`, its knob has the kind `timing`, which takes the old path. The plan was not run again |
+| The audit's plan `trials` | The plan was unchanged, but a trial of a jet knob now outlasts its 25 s. So "ends at the winner" had nothing to check | With `--trials`, its knob has the kind `timing`, which takes the old path. The plan was not run again. A site for several machines is written before its plan is known, and still has a jet knob |
 
 These stand, because the product now does less on purpose:
 

@@ -75,4 +75,4 @@ The drill's own host adds a call on a thread to each commit, and reads a file a 
 ## A test that these changes tipped
 
 `test_every_link_carries_second_copies_soon_after_a_restart` wants over 171.4 hits a second, and its one run fell from 181 to 171. Five seeds of the world gave 168.5 to 181 before the change, with a mean of 175.4, and 169 to 179 after it, with a mean of 175.1.
-So nothing had become slower, and the old code failed one of them too. The test now holds the mean of five runs to the same limit.
+So nothing had become slower, and the old code failed one of them too. The test briefly took the mean of five runs. It is as it was again, since [gentler repair](frames-come-first.md#repair-after-a-restart) gives over 190.

@@ -22,7 +22,7 @@ from tests.storage.site import Site, info_for
 STRIKES_S = 3  # After the first frame.
 
 
-def struck(monkeypatch, away_s=0.0, restart=False, seed=0, **lane_options):
+def struck(monkeypatch, away_s=0.0, restart=False, **lane_options):
     """Seven times the network from 1 s on, with lanes whose memory lasts for just over a second."""
 
     class Struck(Hutch):
@@ -38,7 +38,7 @@ def struck(monkeypatch, away_s=0.0, restart=False, seed=0, **lane_options):
                 (self.world.start if restart else self.world.resume)("edge0")
 
     monkeypatch.setattr(hutch_module, "Lane", partial(Lane, max_bytes=15_000_000, **lane_options))
-    return Struck(times=7, surge_s=1, calm_s=9, end_s=9, seed=seed)
+    return Struck(times=7, surge_s=1, calm_s=9, end_s=9)
 
 
 def hits_without_a_copy(hutch, first_s):

@@ -67,9 +67,8 @@ def test_a_machine_saves_no_less_under_more_load(load, seconds):
 
 
 def test_every_link_carries_second_copies_soon_after_a_restart(monkeypatch):
-    """Runs differ by 3%, which is as much as their mean lies above the limit. An idle link would cost a quarter."""
-    runs = (struck(monkeypatch, away_s=1, restart=True, seed=seed) for seed in range(5))
-    assert np.mean([it.hits_saved_per_s(STRIKES_S + 4, 9) for it in runs]) > 0.8 * 1500 / 7
+    hutch = struck(monkeypatch, away_s=1, restart=True)
+    assert hutch.hits_saved_per_s(STRIKES_S + 4, 9) > 0.8 * 1500 / 7
 
 
 class OneDisk(Hutch):
