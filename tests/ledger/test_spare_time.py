@@ -86,10 +86,26 @@ def test_work_that_waits_for_its_turn_can_time_out_and_be_cancelled():
             ended.append(world.now())
 
     async def story():
-        task = asyncio.create_task(SpareTime(world.host("ledger"), Router()).run(work()))
+        task = asyncio.create_task(SpareTime(world.host("ledger"), Router()).run(work))
         await asyncio.sleep(0.8)
         task.cancel()
         await asyncio.wait([task])
         assert task.cancelled() and ended == [pytest.approx(0.8)]
+
+    world.run(story())
+
+
+def test_work_that_is_cancelled_before_its_first_step_is_never_made():
+    world, made = World(), []
+
+    def work():
+        made.append(world.now())
+        return asyncio.sleep(1)
+
+    async def story():
+        task = asyncio.create_task(SpareTime(world.host("ledger"), Router()).run(work))
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled() and not made
 
     world.run(story())

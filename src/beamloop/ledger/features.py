@@ -66,10 +66,10 @@ class Features:
 
     async def run(self, *, advises: bool) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._shares["centre"].run(self._completeness.run()))
-            tasks.create_task(self._shares["viewers"].run(self._keep_prepared()))
+            tasks.create_task(self._shares["centre"].run(self._completeness.run))
+            tasks.create_task(self._shares["viewers"].run(self._keep_prepared))
             if advises:
-                tasks.create_task(self._shares["viewers"].run(self._keep_advising()))
+                tasks.create_task(self._shares["viewers"].run(self._keep_advising))
 
     async def _keep_advising(self) -> None:
         ledger_state = self._ledger_state

@@ -119,7 +119,7 @@ class LedgerLeader:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
                 tasks.create_task(self._take_over_recent_epochs())
-                tasks.create_task(self._searching.run(self._ledger_state.judge.best.keep_searching()))
+                tasks.create_task(self._searching.run(self._ledger_state.judge.best.keep_searching))
                 tasks.create_task(self._saver.run(self._publisher.note_saved, self._publisher.is_due))
                 await self._keep_publishing(lease)
         finally:

@@ -51,7 +51,7 @@ class SpareTime:
 
         async def answer_or_refuse(query: M, payload: memoryview) -> Answer:
             try:
-                return await self.run(answer_in_time(query, payload, self._host.now()))
+                return await self.run(partial(answer_in_time, query, payload, self._host.now()))
             except BeamloopError:
                 raise
             except Exception as error:
@@ -60,8 +60,9 @@ class SpareTime:
 
         self._router.call(kind, answer_or_refuse)
 
-    async def run(self, work: Awaitable[T]) -> T:
-        return await self._step_by_step(work.__await__())
+    async def run(self, work: Callable[[], Awaitable[T]]) -> T:
+        """`work` is called only here, so a task that is cancelled before its first step leaves no coroutine behind."""
+        return await self._step_by_step(work().__await__())
 
     @types.coroutine
     def _step_by_step(self, steps: Generator[Any, Any, T]) -> Generator[Any, Any, T]:
