@@ -132,6 +132,9 @@ class LedgerLeader:
         Returns the store's head, or None if the store may have lost some of it.
         """
         ledger_state, high_water, term = self._ledger_state, self._high_water, lease.term
+        # If the term alone shows a restore, the edge nodes are dialled while the store is read.
+        if has_dialled := restored_between(high_water.progress.term, term):
+            ledger_state.following.start_afresh()
         followed = await self._read_if_followed(term)
         entries = followed or await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
@@ -141,7 +144,7 @@ class LedgerLeader:
         doubtful = PROGRESS_KEY not in entries or high_water.progress.term != term - 1
         restored = PROGRESS_KEY not in entries or restored_between(high_water.progress.term, term)
         self._history.in_doubt, as_stored = doubtful, progress_in(entries)
-        if doubtful:
+        if doubtful and not has_dialled:
             ledger_state.following.start_afresh()
         if restored:
             await self._accept_single_copies(store_is_empty=PROGRESS_KEY not in entries)
@@ -245,11 +248,12 @@ class LedgerLeader:
         while not (following.caught_up() and is_enough(following.down())):
             await asyncio.sleep(RETRY_S)
         single, until = reports.single(), self._host.now() + SECOND_REPORT_S
-        answers = [*(await self._edge_log.holdings()).values()] if single else []
-        # A batch whose second copy was put off has never counted.
-        single -= BatchSet.union(it.deferred for it in answers if it)
         while (single := single - reports.accepted) and self._host.now() < until:
             await asyncio.sleep(RETRY_S)
+        # Asking takes a slow ledger several turns, so it is not done for batches that were only being saved.
+        answers = [*(await self._edge_log.holdings()).values()] if single else []
+        # A batch whose second copy was put off has never counted.
+        single -= reports.accepted | BatchSet.union(it.deferred for it in answers if it)
         # Where that would add no frame, it would only claim a second copy of the pixels.
         single -= await self.single_copies.counted_without(single)
         # A batch that is not known to have counted is taken to have one copy, so only its rows count.
