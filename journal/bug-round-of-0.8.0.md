@@ -59,3 +59,39 @@ This time the host took more from the new code. So the fixes may have cost sever
 
 That commit passed CI here and failed it on another machine, in two tests on real processes. Both were faults of the product that only a quickly starting command could see:
 [N3761](bugs/N3761-status-hid-a-new-warning.md) and [N3762](bugs/N3762-a-drained-node-said-that-it-was-not.md).
+
+## Second pass: speed
+
+Six models worked on speed, and two on lost data and wrong answers. Another [read every changed test](review-of-changed-tests.md). None of this pass's fixes has yet had a tester on real processes.
+Each change's own gain is in [judging](judging-in-a-second-process.md), [the fold](a-brief-fold.md), [the age](the-age-of-a-result.md), [priorities](frames-come-first.md), [the lane](a-cheaper-hit.md), [reused files](reused-files.md) and [small saves](small-saves.md).
+[The surge](the-surge-after-0.7.0.md) has the runs on 16 machines.
+
+These are three runs each, in turn, on a quiet machine of 32 cores. The code was a78011d2. The host took most from its second run.
+
+| | 0.7.0 | Now | Target |
+|---|---|---|---|
+| `ledger.freshness`, on half a core: fresh at 6,000 hits/s | 100% each | 100% each | 99% |
+| The same with a move every 2 s | 99.8, 99.9, 96.7% | 100% each | 99% |
+| Verdicts that came before the next move, of ten | 6, 4, 2 | 10 each, after 0.8, 0.6, 0.6 s | |
+| The slowest 1% of stated ages, s | 0.95, 0.88, 1.08 | 0.34, 0.29, 0.31 | |
+| The ledger's longest step, ms | 109, 83, 86 | 14.3, 10.8, 10.0 | 10: **missed** |
+| `pixel_path` on 12 cores, hits/s | 478, 546, 561 | **543, 459, 392** | 750: **missed** |
+| Processor time a hit: lane + node, ms | 13.3 + 8.2, 13.4 + 6.9, 13.3 + 6.9 | 12.3 + 5.9, 12.7 + 5.8, 12.7 + 7.4 | |
+| Busy cores; the archive's longest lag, s | 10.1, 10.9, 11.2; 1.2, 1.5, 0.8 | 9.6, 8.2, 7.7; **4.6, 5.2, 5.0** | |
+| Offered 1,500 hits/s: saved | 513, 527, 523 | **561, 366, 414** | 90% of the best |
+| Its slowest 1% of acknowledgements, s | 4.8 each | **7.4, 14.3, 9.9** | 2: **missed** |
+| `whole_machine`: frames/s saved, of about 9,000 offered and 11,250 for the reducer alone | 7,133, 7,342, 7,416 | 7,104, 6,573, 7,305 | All: **missed** |
+| Its slowest 1% to a viewer, s | 0.54, 0.59, 0.52 | 0.57, 0.53, 0.57 | 0.25: **missed** |
+
+**The ledger's side succeeded, and the pixels' side did not.** A hit is about a tenth cheaper, but the archive now lags until the benchmark's edge disks of 6 GiB are full, and cores then idle.
+The gains that each part showed on a few busy Zen 5 cores did not add up on this machine, and no such comparison was made before the work had ended. That was a mistake in the plan.
+
+`whole_machine` saves 58 to 65% of the reducer's rate, as before. [Small saves](small-saves.md) accounts for its cores: nearly all that is not reducing is spent on waking event loops.
+The brief's three failures [still fail on eight cores](the-age-of-a-result.md#three-failures-on-eight-cores), where the surge needs about eleven. They had no quiet run. The surge on a narrow network was not run at full size, and missed its targets at a quarter of it.
+
+### Leads
+
+- The judging process runs at the ledger's priority. Nobody measured what that takes from the lanes, or its memory. A benchmark's ledger once vanished without a word, under a tracing patch.
+- Reused files have met no real power cut at a rate that trims, except in the runs with full hits. No real process of 0.7.0 has run beside the new ledger, age or edge node.
+- In the three failures, two lanes lost frames at 8% hits after the surge, perhaps to the workers' backfill.
+- A backlog of old epochs is folded a fifth more slowly. `audit.machines` has a knob whose trials cannot reach a winner. `find_best_stops_on_the_flank` failed once on crowded cores.
