@@ -702,6 +702,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3573](N3573-find-best-failed-without-a-time-limit.md) | 3 | fixed |
 | [N3581](N3581-empty-nodes-did-not-ask-added-edge-nodes.md) | 2 | fixed |
 | [N3621](N3621-strays-are-read-again-and-again-with-new-frames.md) | 3 | fixed |
+| [N3629](N3629-a-cancelled-task-left-its-work-unawaited.md) | 3 | fixed |
+| [N3630](N3630-a-slow-ledger-was-late-after-a-restore.md) | 3 | fixed in part |
 | [N3641](N3641-inherited-watermarks-were-too-young.md) | 3 | fixed |
 | [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md) | 1 | open |
 | [N3643](N3643-an-opening-waited-for-retired-nodes.md) | 3 | fixed |
