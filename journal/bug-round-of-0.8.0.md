@@ -83,8 +83,17 @@ These are three runs each, in turn, on a quiet machine of 32 cores. The code was
 | `whole_machine`: frames/s saved, of about 9,000 offered and 11,250 for the reducer alone | 7,133, 7,342, 7,416 | 7,104, 6,573, 7,305 | All: **missed** |
 | Its slowest 1% to a viewer, s | 0.54, 0.59, 0.52 | 0.57, 0.53, 0.57 | 0.25: **missed** |
 
-**The ledger's side succeeded, and the pixels' side did not.** A hit is about a tenth cheaper, but the archive now lags until the benchmark's edge disks of 6 GiB are full, and cores then idle.
+**The ledger's side succeeded, and the pixels' side did not.** A hit is about a tenth cheaper, but the rate did not rise, cores idle, and the archive lags more.
 The gains that each part showed on a few busy Zen 5 cores did not add up on this machine, and no such comparison was made before the work had ended. That was a mistake in the plan.
+
+To find the cause, we undid five changes one at a time, with one run each on another such machine. **That did not find it.** The host took more from each of those runs than from the unchanged one, which was as good as 0.7.0's best.
+So the host may explain the lag, or the new code may suffer more from a busy host. Reused files are the first suspect for the lag, and the lane's second search for its 19 to 21 ms in two of the overloads.
+
+| Undone | Reused files | The lane's later giving way | Counting first | Larger hashes on the loop | Relief among archive nodes | Nothing |
+|---|---|---|---|---|---|---|
+| Hits/s | 451 | 463 | 419 | 452 | 487 | 558 |
+| The archive's longest lag, s | 1.9 | 3.8 | 4.7 | 5.1 | 3.9 | 1.2 |
+| Cores that the host took | 0.9 | 0.8 | 1.1 | 0.6 | 1.1 | 0.1 |
 
 `whole_machine` saves 58 to 65% of the reducer's rate, as before. [Small saves](small-saves.md) accounts for its cores: nearly all that is not reducing is spent on waking event loops.
 The brief's three failures [still fail on eight cores](the-age-of-a-result.md#three-failures-on-eight-cores), where the surge needs about eleven. They had no quiet run. The surge on a narrow network was not run at full size, and missed its targets at a quarter of it.
