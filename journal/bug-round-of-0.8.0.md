@@ -96,7 +96,8 @@ So the host may explain the lag, or the new code may suffer more from a busy hos
 | Cores that the host took | 0.9 | 0.8 | 1.1 | 0.6 | 1.1 | 0.1 |
 
 `whole_machine` saves 58 to 65% of the reducer's rate, as before. [Small saves](small-saves.md) accounts for its cores: nearly all that is not reducing is spent on waking event loops.
-The brief's three failures [still fail on eight cores](the-age-of-a-result.md#three-failures-on-eight-cores), where the surge needs about eleven. They had no quiet run. The surge on a narrow network was not run at full size, and missed its targets at a quarter of it.
+The brief's three failures [still fail on eight cores](the-age-of-a-result.md#three-failures-on-eight-cores), where the surge needs about eleven. Three later runs at 501d3d80, of which only the first had a quiet host, saved 92, 67 and 91% of the frames, and were fresh for 99.97, 76 and 99.98% of the time.
+Only 3, 5 and 7 of ten verdicts came on time, and in two runs one never came. The surge on a narrow network failed too, though its quiet run counted every frame, stayed fresh and gave 89% of the network to pixels.
 
 ### Leads
 

@@ -24,13 +24,13 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N609](N609-jump-of-the-energy-by-hand.md) | 1 | fixed |
 | [N610](N610-cut-off-lane-keeps-old-thresholds.md) | 2 | fixed |
 | [N611](N611-reused-buffer-outside-the-sample.md) | 2 | fixed |
-| N612 | S | open |
+| [N612](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N613](N613-overloaded-lanes-save-less.md) | 2 | fixed |
-| N614 | S | open |
+| [N614](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N615](N615-the-fault-matrix-failed-on-a-busy-host.md) | 2 | open |
 | [N616](N616-rows-waited-behind-pixels.md) | 2 | open |
 | [N617](N617-slow-disks-at-a-surges-start.md) | 2 | fixed |
-| N618 | S | open |
+| [N618](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N619](N619-stale-when-lanes-share-a-machine.md) | 3 | fixed |
 | [N620](N620-blocks-were-stored-several-times.md) | 2 | fixed |
 | [N621](N621-shortage-gives-up-pixels-that-had-room.md) | 2 | fixed |
@@ -55,16 +55,16 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N640](N640-runs-rested-on-wall-clocks.md) | 2 | fixed |
 | [N641](N641-an-old-experiments-backup-lowers-versions.md) | 3 | fixed |
 | [N642](N642-arming-during-a-load.md) | 3 | open |
-| N643 | S | open |
+| [N643](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N644](N644-client-turned-stale-late.md) | 2 | beyond fixing |
 | [N645](N645-naming-a-dead-lane.md) | 3 | open |
 | [N646](N646-overloaded-ledgers-swap-the-lease.md) | 3 | fixed |
-| N647 | S | open |
-| N648 | S | open |
+| [N647](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
+| [N648](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N649](N649-times-are-inferred-from-the-counter.md) | 3 | open |
 | [N650](N650-trials-trusted-a-knob-that-seemed-calm.md) | 1 | fixed |
 | [N651](N651-trials-trust-a-declared-0.md) | 2 | fixed |
-| N652 | S | open |
+| [N652](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N653](N653-a-trial-misses-a-slow-effect.md) | L | beyond fixing |
 | [N654](N654-move-undid-a-recent-turn.md) | 2 | beyond fixing |
 | [N655](N655-a-move-fails-if-the-agent-is-lost-as-it-sends-it.md) | L | beyond fixing |
@@ -74,7 +74,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N659](N659-commands-of-different-clients-have-no-order-of-issue.md) | L | beyond fixing |
 | [N660](N660-limits-just-after-a-jump.md) | L | open |
 | [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
-| N662 | S | open |
+| [N662](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | beyond fixing |
 | [N664](N664-long-upsets-are-learnt-late.md) | L | beyond fixing |
 | [N665](N665-a-step-during-a-move.md) | L | beyond fixing |
@@ -84,8 +84,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N669](N669-a-hit-that-hangs-the-indexer.md) | 3 | fixed |
 | [N670](N670-an-overload-keeps-in-step-with-a-pattern.md) | 2 | open |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | 2 | open |
-| N672 | S | open |
-| N673 | S | open |
+| [N672](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
+| [N673](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N674](N674-no-verdict-on-a-flipping-jet.md) | L | beyond fixing |
 | [N675](N675-a-random-loss-hides-a-change.md) | L | beyond fixing |
 | [N676](N676-lost-frames-lengthened-the-wait.md) | 3 | fixed |
@@ -111,7 +111,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N696](N696-two-dead-nodes-fail-every-export-of-an-earlier-experiment.md) | 3 | fixed |
 | [N697](N697-an-export-without-a-node-lacks-what-only-that-node-knows-of.md) | L | beyond fixing |
 | [N698](N698-the-scripts-had-not-been-run.md) | 2 | fixed |
-| N699 | S | open |
+| [N699](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N700](N700-duplicate-hid-a-lost-packet.md) | 2 | beyond fixing |
 | [N701](N701-modules-of-different-shots.md) | L | beyond fixing |
 | [N702](N702-dead-module-stops-verdicts.md) | 3 | fixed |
@@ -446,7 +446,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2103](N2103-near-misses-in-the-sample-of-blanks.md) | 2 | fixed |
 | [N2104](N2104-cut-off-lane-lost-two-raw-blocks.md) | 2 | fixed |
 | [N2121](N2121-a-late-halt-in-an-upgrade.md) | 3 | open |
-| N2122 | 3 | fixed |
+| [N2122](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | fixed |
 | N2123 | 3 | open |
 | [N2140](N2140-a-monitor-before-the-shutter.md) | 1 | fixed |
 | [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | fixed |
@@ -457,7 +457,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2181](N2181-unsaved-frames-were-never-captured.md) | 2 | fixed |
 | [N2182](N2182-turn-during-a-rest-skipped-its-wait.md) | 2 | fixed |
 | [N2183](N2183-laser-knobs-were-refused.md) | 2 | fixed |
-| N2184 | 3 | open |
+| [N2184](N2184-a-silent-late-move-lengthens-transitions.md) | 3 | open |
 | [N2220](N2220-advice-misses-a-jump-where-few-hits-index.md) | 1 | fixed |
 | [N2221](N2221-trouble-that-goes-on-is-said-to-have-passed.md) | 2 | fixed |
 | N2222 | 3 | fixed |
