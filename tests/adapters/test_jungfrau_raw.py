@@ -149,7 +149,7 @@ def test_a_replay_indexes_raw_files(tmp_path, crystals):
     )
     result = json.loads(output.splitlines()[-1])
     assert result["remote"]["indexed"] == 4
-    assert "reduction: 2 frames" in " ".join(result["warnings"])
+    assert "reduction: left out: 2 frames" in " ".join(result["warnings"])
 
 
 @pytest.mark.system

@@ -148,7 +148,7 @@ def test_after_a_new_series_the_knob_goes_back_unless_somebody_else_has_moved_it
 
 def test_it_finds_the_longest_upset_and_the_lag_and_comes_back_from_both_sides():
     jet = Jet(upset_s=lambda move: {7: 1.6, 20: 0.7}.get(move, 0.0), late_s=0.8)
-    jet.warnings = ("counter: Frames are saved before the counter has counted them.",)
+    jet.warnings = ("counter: lag: Frames are saved before the counter has counted them.",)
     outcome = commission(jet)
     assert outcome.holds and outcome.moves == 39
     assert 1.6 <= outcome.upset_s <= 2.0 and 0.8 <= outcome.lag_s <= 1.0

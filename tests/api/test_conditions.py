@@ -256,7 +256,14 @@ def test_the_catalogue_is_in_order_of_severity_and_names_only_its_own_conditions
 
 def test_the_answer_on_saving_gives_the_minutes_of_the_fullest_disk():
     nodes = [
-        NodeReport(f"edge{n}", "edge", "ready", alarms=(f"disk: It will be full in about {n} minutes.",))
+        NodeReport(
+            f"edge{n}",
+            "edge",
+            "ready",
+            {"disk_time_left_s": 60 * n},
+            ("Any words.",),
+            alarm_codes=("disk_filling",),
+        )
         for n in (12, 9)
     ]
     assert situation_of(nodes).saving.title == "Yes, but a disk is full in about 9 min"

@@ -5,7 +5,9 @@ from typing import Literal
 import msgspec
 
 from beamloop.api.wording.wording import Headline
+from beamloop.model.alarms import Alarm
 from beamloop.model.commands import RejectionCode
+from beamloop.model.received_alarms import received_alarms
 from beamloop.model.results import Interval, Result
 from beamloop.net.restarts import Restart
 
@@ -45,6 +47,11 @@ class NodeReport(msgspec.Struct, frozen=True):
         ""  # The release and a digest of its source. Several, with commas, if `count` workers differ.
     )
     machine: str | msgspec.UnsetType = msgspec.UNSET  # Absent for a node that is in no cluster file.
+    alarm_codes: tuple[str, ...] = ()  # One for each alarm. A node of release 0.7.0 gives none.
+
+    @property
+    def coded_alarms(self) -> list[Alarm]:
+        return received_alarms(self.alarms, self.alarm_codes, self.role)
 
 
 class Instrument(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ from beamloop.config.members import Member, Stage
 from beamloop.control.earlier.folders import handed_over_folders
 from beamloop.errors import BeamloopError
 from beamloop.model.addresses import split_address
+from beamloop.model.alarms import Alarm, Code, as_sent
 from beamloop.net.calls import Caller
 from beamloop.net.centre_reports import AskCentre, CentreNode, CentreNodes
 from beamloop.net.experiment import OtherExperiment
@@ -24,7 +25,7 @@ ANSWER_WITHIN_S = 0.7
 RETIRED_WITHIN_S = 0.2  # It is usually switched off, and must not hold up every look.
 REUSE_FOR_S = 0.5
 
-_Answers = dict[tuple[str, str], Health | tuple[str, ...]]
+_Answers = dict[tuple[str, str], Health | tuple[Alarm, ...]]
 """By name and role: a node's health, or the alarms that say why it gave none."""
 
 
@@ -124,7 +125,7 @@ class Monitor:
             addresses[f"detector{place or ''}", "gateway"] = address
         return {named: address for named, address in addresses.items() if address}
 
-    async def _ask(self, named: tuple[str, str], address: str) -> Health | tuple[str, ...]:
+    async def _ask(self, named: tuple[str, str], address: str) -> Health | tuple[Alarm, ...]:
         """Without an answer, the alarms that say why."""
         caller = self._callers.setdefault(address, Caller(self._host, address))
         retired = self._members.known.stage(named[0]) == Stage.RETIRED
@@ -133,7 +134,7 @@ class Monitor:
                 HealthRequest(), Health, timeout_s=RETIRED_WITHIN_S if retired else ANSWER_WITHIN_S
             )
         except OtherExperiment as error:
-            return (f"experiment: {error}",)
+            return (Alarm(Code.OTHER_EXPERIMENT, f"experiment: {error}"),)
         except BeamloopError:
             return ()
         if named[1] in ("edge", "agent"):
@@ -154,10 +155,16 @@ def _staged(
     if not entry or (stage := entry.stage) == Stage.ACTIVE:
         return report
     if stage == Stage.RETIRED:
-        alarms = tuple(alarm for alarm in report.alarms if alarm.startswith("retired:"))
+        alarms, codes = as_sent([it for it in report.coded_alarms if it.code == Code.HANDING_OVER])
         folders = () if entry.keep_disk else handed_over_folders(cluster, report.name)
         return NodeReport(
-            report.name, report.role, "retired", alarms=alarms, keep_disk=entry.keep_disk, handed_over=folders
+            report.name,
+            report.role,
+            "retired",
+            alarms=alarms,
+            keep_disk=entry.keep_disk,
+            handed_over=folders,
+            alarm_codes=codes,
         )
     progress = progress or Progress()
     left = {} if progress.left_batches is None else {"drain_left_batches": progress.left_batches}
@@ -165,9 +172,19 @@ def _staged(
     return replace(report, state=state, gauges=report.gauges | left, waits_for=progress.waits_for)
 
 
-def _report(named: tuple[str, str], health: Health | tuple[str, ...]) -> NodeReport:
+def _report(named: tuple[str, str], health: Health | tuple[Alarm, ...]) -> NodeReport:
     if isinstance(health, tuple):
-        return NodeReport(*named, "silent", alarms=health)
+        alarms, codes = as_sent(health)
+        return NodeReport(*named, "silent", alarms=alarms, alarm_codes=codes)
     name, role = named
     state: NodeState = "starting" if not health.ready else "ready" if health.active else "standby"
-    return NodeReport(name, role, state, health.gauges, health.alarms, health.restarts, build=health.build)
+    return NodeReport(
+        name,
+        role,
+        state,
+        health.gauges,
+        health.alarms,
+        health.restarts,
+        build=health.build,
+        alarm_codes=health.alarm_codes,
+    )

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Caller, expect
 from beamloop.storage.batch import parse_all
@@ -84,7 +85,7 @@ class Losses:
             frames_lost = round(float(np.mean(counts)) * len(lost))
             self._extent = Extent(lost, frames_lost, len(counts) == len(lost), min(places), max(places))
 
-    def alarms(self, silent: Sequence[str], archived: BatchSet, now: float) -> Iterator[str]:
+    def alarms(self, silent: Sequence[str], archived: BatchSet, now: float) -> Iterator[Alarm]:
         """`silent` are the edge and archive nodes that do not answer, and `archived` is what the others hold whole.
 
         A node that has answered since the last look may have what was then missing.
@@ -94,8 +95,11 @@ class Losses:
             is_safe = self._has_looked and not (self._suspect or silent)
             outcome = " Nothing is lost: other nodes still hold them." * is_safe
             yield (
-                f"archive: This node came back empty, and had held {self._held_before:,} batches.{outcome} Unless "
-                "its disk was replaced, put its folder on one that outlasts the batch job."
+                Alarm(
+                    Code.ARCHIVE_SETUP,
+                    f"archive: This node came back empty, and had held {self._held_before:,} batches.{outcome} Unless "
+                    "its disk was replaced, put its folder on one that outlasts the batch job.",
+                )
             )
         if not lost:
             return
@@ -109,8 +113,11 @@ class Losses:
             f"Start {', '.join(silent)}, which may hold them" if silent else "Put the archive's folders back"
         )
         yield (
-            f"lost: The pixels of {what} were trimmed at the edge and are not in the archive. Counts and verdicts "
-            f"stand, but those hits cannot be exported or merged. {cure}."
+            Alarm(
+                Code.DATA_LOST,
+                f"lost: The pixels of {what} were trimmed at the edge and are not in the archive. Counts and verdicts "
+                f"stand, but those hits cannot be exported or merged. {cure}.",
+            )
         )
 
 

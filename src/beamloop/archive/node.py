@@ -20,6 +20,7 @@ from beamloop.config.members import MemberList, Stage
 from beamloop.control.earlier.service import HandOver, OpenEarlier
 from beamloop.control.members.protocol import TellEarlierArchive, hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Caller, Done, expect, keep_trying
 from beamloop.net.centre_reports import keep_reporting
@@ -170,16 +171,24 @@ class Archive:
         alarms += self._paths.alarms()
         if len(racks := {*self._racks().values()}) == 1 and self.storage.peers.by_name:
             alarms.append(
-                f"racks: Every archive node is in {racks.pop()}, so the edge trims nothing and its disks fill. Add an "
-                "archive node that would outlast the loss of that."
+                Alarm(
+                    Code.ARCHIVE_SETUP,
+                    f"racks: Every archive node is in {racks.pop()}, so the edge trims nothing and its disks fill. "
+                    "Add an archive node that would outlast the loss of that.",
+                )
             )
         if not self.storage.pulling:
-            alarms.append("link: No edge node answers. Their disks fill until it is back.")
+            alarms.append(
+                Alarm(Code.ARCHIVE_LINK, "link: No edge node answers. Their disks fill until it is back.")
+            )
         elif silent:
             alarms.append(
-                f"link: There is no answer from {', '.join(silent)}. The archive may lack batches of theirs."
+                Alarm(
+                    Code.ARCHIVE_LINK,
+                    f"link: There is no answer from {', '.join(silent)}. The archive may lack batches of theirs.",
+                )
             )
-        return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms))
+        return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges).raising(*alarms)
 
     async def _look_for_losses(self) -> None:
         peers = self.storage.peers

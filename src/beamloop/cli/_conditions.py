@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from rich.text import Text
 
 from beamloop.api.conditions.answers import loss_text
-from beamloop.api.conditions.catalogue import KINDS, OUTAGE, code_of
+from beamloop.api.conditions.catalogue import KINDS, OUTAGE
 from beamloop.api.conditions.documents import Condition, Event, Situation
+from beamloop.api.conditions.meanings import condition_of
 from beamloop.api.wording.wording import clock_time
 from beamloop.cli._render import plain
-from beamloop.model.results import EARLIER, Result
+from beamloop.model.results import Result
 
 PAST_SHOWN = 5
 STYLES = {"ok": "green", "info": "dim", "warning": "bold yellow", "critical": "bold white on red"}
@@ -49,8 +50,8 @@ def with_unlisted_warnings(result: Result, situation: Situation) -> Result:
     codes = {condition.code for condition in situation.conditions}
 
     def is_unlisted(warning: str) -> bool:
-        code = code_of(warning) or "remark"
-        return not warning.startswith(f"{EARLIER}:") and codes.isdisjoint((code, *KINDS[code].explained_by))
+        code = condition_of(warning, result)
+        return code is not None and codes.isdisjoint((code, *KINDS[code].explained_by))
 
     return replace(result, warnings=tuple(filter(is_unlisted, result.warnings)))
 

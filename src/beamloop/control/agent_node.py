@@ -36,6 +36,7 @@ from beamloop.control.steering import AskSetting, CommandDecided, PresentSetting
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.indexing import NO_CELL, Indexer
 from beamloop.net.calls import Answer, Done, Router, keep_trying
 from beamloop.net.health import Health, answer_health
@@ -269,12 +270,14 @@ class Agent:
 
     def _health(self) -> Health:
         tenure = self._tenure
-        other_past = OTHER_PAST.format(self._set_apart) if self._set_apart else None
-        troubles = tenure.alarms() if tenure else [self._paths.standby_alarm()]
+        other_past = OTHER_PAST.format(self._set_apart) if self._set_apart else ""
+        troubles = tenure.alarms() if tenure else [Alarm(Code.NETWORK, self._paths.standby_alarm() or "")]
         lacking = map(lag_request, self._cluster.instrument.knobs_lacking_a_lag)
-        alarms = tuple(filter(None, [self._seal_trouble, other_past, *troubles, *lacking]))
         gauges = {"commands_total": float(tenure.sequencer.head.decisions)} if tenure else {}
         members, progress = self._host.membership.members.known, self._steward.progress
-        return Health(
-            active=tenure is not None, gauges=gauges, alarms=alarms, members=members, progress=progress
+        return Health(active=tenure is not None, gauges=gauges, members=members, progress=progress).raising(
+            Alarm(Code.STEERING, self._seal_trouble or ""),
+            Alarm(Code.OTHER_PAST, other_past),
+            *troubles,
+            *(Alarm(Code.INSTRUMENT, it) for it in lacking),
         )

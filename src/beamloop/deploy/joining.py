@@ -21,6 +21,7 @@ from beamloop.control.log import watermarks
 from beamloop.control.members.client import ask_health
 from beamloop.deploy.roles import Run
 from beamloop.errors import BeamloopError, Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.access import folder_of, hutch_experiments_here
 from beamloop.net.calls import Caller
 from beamloop.net.disk import FolderDisk
@@ -252,10 +253,10 @@ class _Joining:
             while isinstance((packet := await connection.receive()).message, HealthRequest):
                 gauges = {JOINING_GAUGE: self._host.now() - self._began}
                 edges = tuple(node.name for node in self._cluster.nodes("edge"))
-                health = Health(ready=False, gauges=gauges, alarms=self._alarms(), listed_edges=edges)
+                health = Health(ready=False, gauges=gauges, listed_edges=edges).raising(*self._alarms())
                 connection.send(health, call=packet.call)
 
-    def _alarms(self) -> tuple[str, ...]:
+    def _alarms(self) -> tuple[Alarm, ...]:
         silent = [
             peer.name
             for address, peer in self._peers.items()
@@ -266,4 +267,5 @@ class _Joining:
             if silent
             else "experiment: This node's folder is empty, and the other nodes have not agreed on an experiment."
         )
-        return self._disk_trouble or waiting, *self._host.membership.alarms(self._host.now())
+        own = Alarm(Code.DISK_FAULT, self._disk_trouble) or Alarm(Code.OTHER_EXPERIMENT, waiting)
+        return own, *self._host.membership.alarms(self._host.now())

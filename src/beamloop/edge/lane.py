@@ -51,6 +51,7 @@ from beamloop.edge.sending.reducing_threads import Outcome, ReducingThreads
 from beamloop.edge.sending.rows_ahead import RowsAhead
 from beamloop.edge.settings import setup_transfer
 from beamloop.errors import InputError
+from beamloop.model.alarms import Alarm, as_sent
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.model.values import Values, pack_values
 from beamloop.net.calls import expect, keep_trying, receive_within
@@ -134,7 +135,7 @@ class Lane:
             host, self._outbox, self._reducer, self._near_misses, self._readers, self._note_reduced
         )
         self._connections: dict[Channel, Connection] = {}
-        self._alarms: tuple[str, ...] = ()
+        self._alarms: tuple[Alarm, ...] = ()
         self._alarms_read_at = self._told_behind_at = -math.inf
         self._dialling = Dialling([node.threads or self._host.cores for node in self._nodes])
         self._conversations: list[list[asyncio.Task[NoReturn]]] = [[] for _ in self._nodes]
@@ -382,15 +383,17 @@ class Lane:
         nearest = min(self._connections, key=lambda channel: channel.node, default=None)
         for channel, connection in self._connections.items():
             followed = channel.state.followed if waiting else channel.news_serial
+            alarms, codes = as_sent(self._alarms if channel is nearest else ())
             state = LaneState(
                 followed,
-                self._alarms if channel is nearest else (),
+                alarms,
+                alarm_codes=codes,
                 generation=self._reducer.generation,
                 ring=ring_height_of(self._reducer.reducer),
             )
             if not self._outbox.threads:
                 state = (
-                    LaneState(_NEVER_WAITED_FOR, state.alarms)
+                    LaneState(_NEVER_WAITED_FOR, alarms, alarm_codes=codes)
                     if state.alarms or channel.state.followed
                     else channel.state
                 )

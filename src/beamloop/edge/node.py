@@ -53,6 +53,7 @@ from beamloop.edge.settings.reduction import LiveReducer
 from beamloop.edge.settings.setup_transfer import SetupServer
 from beamloop.edge.settings.setups import SetupSaver, require_storable
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import Kind, Records
 from beamloop.net import compiled
 from beamloop.net.calls import Done, expect
@@ -279,24 +280,26 @@ class Edge:
                 if late and self._pixels_wait():
                     self._return_late(saves)
 
-    def health(self, reducer_alarms: list[str]) -> Health:
+    def health(self, reducer_alarms: list[Alarm]) -> Health:
         (reason, rejected_at), deferred = self._rejection, len(self._storage.writer.deferred)
         alarms = self._storage.alarms() + reducer_alarms
         if reason and self._host.now() < rejected_at + ALARM_S:
-            alarms.append(f"frames: {reason}")
+            alarms.append(Alarm(Code.DETECTOR, f"frames: {reason}"))
         if self.listening and self._host.now() > self._wide_at + NARROW_ALARM_AFTER_S:
             alarms.append(
-                "network: Second copies are slow to reach the partner, whose disk keeps up. The network between the "
-                "edge nodes is too narrow for these pixels, unless their machines are short of processor time."
-                + f" {deferred:,} batches have one copy here until it has room."
-                * bool(deferred)
+                Alarm(
+                    Code.SAVING_SLOW,
+                    "network: Second copies are slow to reach the partner, whose disk keeps up. The network between "
+                    "the edge nodes is too narrow for these pixels, unless their machines are short of processor time."
+                    + f" {deferred:,} batches have one copy here until it has room."
+                    * bool(deferred),
+                )
             )
         return Health(
             ready=self.listening and (bool(self._storage.log.closed) or not self.trouble),
             gauges={**self._storage.gauges(), **self._counts, "unsaved_bytes": self._unsaved_bytes},
-            alarms=tuple(alarms),
             members=self._host.membership.members.known,
-        )
+        ).raising(*alarms)
 
     async def _save(self, batch: list[_Waiting], way: _Way) -> None:
         receipts, began = _receipts(batch), self._host.now()

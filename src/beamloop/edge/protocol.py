@@ -152,6 +152,7 @@ class LaneState(Message, frozen=True):
     generation: Count = 0  # Of the settings that it follows.
     ring: RingHeight | None = None  # What its reducer has measured.
     cores: tuple[Count, ...] = ()  # While `behind`: those that it may run on.
+    alarm_codes: tuple[str, ...] = ()  # One for each alarm.
 
 
 class Shortage(IntEnum):

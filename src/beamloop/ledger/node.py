@@ -45,6 +45,7 @@ from beamloop.ledger.recovery.checkpointer import FORMAT, Checkpointer, Overtake
 from beamloop.ledger.upkeep.expiry import keep_expiring
 from beamloop.ledger.upkeep.loss_rescan import LossRescan
 from beamloop.ledger.upkeep.losses import watch_for_losses
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, RowFlag, Status
@@ -362,22 +363,24 @@ class Ledger:
         ledger_state, join = self._ledger_state, self._ledger_state.join
         down, conflicts = ledger_state.following.down(), join.columns.total(_conflicts)
         dispatch, now = self._dispatcher.gauges(), self._host.now()
-        alarms = (
-            self._tenure.active and ledger_state.lanes.alarm(),
-            *self._paths.alarms(),
-            self._keeper.trouble,
-            self._history.alarm() or self._tenure.alarm(),
-            self._hutch and self._hutch.trouble,
-            self._tenure.active and self._indexing.alarm(dispatch, now),
-            unavailable_alarm(self._dispatcher.unavailable, join.entries_by_epoch, now),
-            down and f"edge: no word from {', '.join(down)}.",
-            conflicts
-            and f"identity: {conflicts} records are of another frame than one with the same number.",
-            *ledger_state.stray_alarms(),
-            *self._commissioned.alarms(),
-            join.full and "memory: counting waits for this node's disk. Check the disk.",
-            ledger_state.reports.lost
-            and f"lost: {len(ledger_state.reports.lost)} counted batches are on no edge node.",
+        is_active, lost = self._tenure.active, len(ledger_state.reports.lost)
+        troubles = (
+            (Code.LANE_SILENT, is_active and ledger_state.lanes.alarm()),
+            (Code.DISK_FAULT, self._keeper.trouble),
+            (Code.CATCHING_UP, self._history.alarm() or self._tenure.alarm()),
+            (Code.HUTCH_INDEXING, self._hutch and self._hutch.trouble),
+            (Code.INDEXING, is_active and self._indexing.alarm(dispatch, now)),
+            (Code.INDEXING, unavailable_alarm(self._dispatcher.unavailable, join.entries_by_epoch, now)),
+            (Code.NETWORK, down and f"edge: no word from {', '.join(down)}."),
+            (
+                Code.FRAME_NUMBERS,
+                conflicts
+                and f"identity: {conflicts} records are of another frame than one with the same number.",
+            ),
+            *((Code.FRAME_NUMBERS, it) for it in ledger_state.stray_alarms()),
+            *((Code.UPSET, it) for it in self._commissioned.alarms()),
+            (Code.DISK_FAULT, join.full and "memory: counting waits for this node's disk. Check the disk."),
+            (Code.DATA_LOST, lost and f"lost: {lost} counted batches are on no edge node."),
         )
         gauges = {
             "edge_nodes_followed": ledger_state.following.sight(),
@@ -391,5 +394,5 @@ class Ledger:
         }
         if self._hutch:
             gauges |= {"hutch_hits_total": self._hutch.hits, "hutch_hit_cost_s": self._hutch.cost_s}
-        raised = tuple(str(alarm) for alarm in alarms if alarm)
-        return Health(self._ready, self._tenure.active, gauges | dispatch | self._features.gauges(), raised)
+        health = Health(self._ready, is_active, gauges | dispatch | self._features.gauges())
+        return health.raising(*(Alarm(code, str(it)) for code, it in troubles if it), *self._paths.alarms())

@@ -31,6 +31,8 @@ class Moment(msgspec.Struct, frozen=True, array_like=True):
     is_recent: bool  # Nor for any that is further back.
     # Set if the ids were due just then. They name no shot before this frame, and none far into a later run.
     due_from_frame: _Frames | None = None
+    # Saved frames had reached all of the ids, so they name no shot of a later run.
+    have_passed: bool = False
 
 
 class Turn(msgspec.Struct, frozen=True, array_like=True):

@@ -11,6 +11,7 @@ from collections import deque
 from weakref import WeakKeyDictionary
 
 from beamloop.errors import Corrupt
+from beamloop.model.alarms import Alarm, Code
 
 log = logging.getLogger(__name__)
 
@@ -44,11 +45,14 @@ def note_corruption(error: BaseException) -> None:
             log.warning("%s", *alarms)
 
 
-def corruption_alarms() -> tuple[str, ...]:
+def corruption_alarms() -> tuple[Alarm, ...]:
     loop = asyncio.get_running_loop()
     if (recent := _recent.get(loop)) is None or loop.time() > recent.times[0] + WITHIN_S:
         return ()
     return (
-        f"corrupt: Damaged data keeps arriving ({recent.newest.rstrip('.')}). Check the network and the disks, "
-        "and that every node and sender runs the same release.",
+        Alarm(
+            Code.DAMAGED_DATA,
+            f"corrupt: Damaged data keeps arriving ({recent.newest.rstrip('.')}). Check the network and the disks, "
+            "and that every node and sender runs the same release.",
+        ),
     )

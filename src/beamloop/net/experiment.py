@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.members import Members
 
 ALARM_FOR_S = 30.0
@@ -86,9 +87,13 @@ class Membership:
             del self._refused[next(iter(self._refused))]
         raise error
 
-    def alarms(self, now: float) -> list[str]:
+    def alarms(self, now: float) -> list[Alarm]:
         """One for each other experiment that was turned away lately."""
-        return [f"experiment: {reason}" for at, reason in self._refused.values() if now < at + ALARM_FOR_S]
+        return [
+            Alarm(Code.OTHER_EXPERIMENT, f"experiment: {reason}")
+            for at, reason in self._refused.values()
+            if now < at + ALARM_FOR_S
+        ]
 
     def signature(self, content: bytes) -> bytes:
         """A signature that holds for this experiment only, and takes the hutch's secret to make."""

@@ -1,11 +1,12 @@
 """The one question that every node with a port answers."""
 
 from collections.abc import Callable
-from typing import Literal
+from typing import Literal, Self
 
 import msgspec
 
 from beamloop.config.members import NEWEST_FORMAT, MemberList
+from beamloop.model.alarms import Alarm, as_sent
 from beamloop.net.build import own_build
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.corruption import corruption_alarms
@@ -51,7 +52,7 @@ class Health(Message, frozen=True):
     ready: bool = True  # It has caught up, and can do its job.
     active: bool = True  # False for a standby.
     gauges: dict[str, float] = {}  # Names end in their unit, or in `_total` for a counter.
-    alarms: tuple[str, ...] = ()
+    alarms: tuple[str, ...] = ()  # `raising` fills in these and their codes.
     restarts: tuple[Restart, ...] = ()  # `answer_health` fills them in.
     workers: tuple[WorkerHealth, ...] = ()  # Only a broker has any.
     members: MemberList | None = None  # From an edge node or an agent.
@@ -61,13 +62,21 @@ class Health(Message, frozen=True):
     build: str = ""  # `answer_health` fills in these two.
     newest_format: int = 1  # Of the stored formats that the build knows.
     listed_edges: tuple[str, ...] = ()  # Those in the cluster file of a node that has not joined yet.
+    alarm_codes: tuple[str, ...] = ()
+
+    def raising(self, *alarms: Alarm) -> Self:
+        """With these alarms too, but for those with an empty sentence."""
+        sentences, codes = as_sent([it for it in alarms if it])
+        return msgspec.structs.replace(
+            self, alarms=self.alarms + sentences, alarm_codes=self.alarm_codes + codes
+        )
 
 
 def with_process_news(health: Health) -> Health:
     """A role's health, with the build, restarts and alarms that belong to the whole process."""
-    alarms = (*health.alarms, *corruption_alarms(), *retry_alarms())
+    health = health.raising(*corruption_alarms(), *retry_alarms())
     return msgspec.structs.replace(
-        health, alarms=alarms, restarts=recent_restarts(), build=own_build(), newest_format=NEWEST_FORMAT
+        health, restarts=recent_restarts(), build=own_build(), newest_format=NEWEST_FORMAT
     )
 
 

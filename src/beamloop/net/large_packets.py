@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from beamloop.config.cluster import Node, machine_of
 from beamloop.errors import Refused, Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.calls import Caller, Done
 from beamloop.net.health import Echo
 from beamloop.net.host import Host
@@ -44,7 +45,7 @@ class LargePacketWatch:
     async def run(self) -> NoReturn:
         await self._peers.run_each(self._keep_probing)
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         failing = [
             it for name, it in self._peers.items() if self._failures.get(name, 0) >= FAILURES_TO_BE_SURE
         ]
@@ -52,9 +53,12 @@ class LargePacketWatch:
             return []
         names = ", ".join(f"{it.name} on {machine_of(it)}" for it in failing[:MOST_NAMED])
         return [
-            f"network: Large packets are lost between {self._host.name} on {self._machine} and {names}"
-            f"{' and others' * (len(failing) > MOST_NAMED)}, while small ones pass. Check the MTU of these "
-            "machines and of the switches between them."
+            Alarm(
+                Code.NETWORK,
+                f"network: Large packets are lost between {self._host.name} on {self._machine} and {names}"
+                f"{' and others' * (len(failing) > MOST_NAMED)}, while small ones pass. Check the MTU of these "
+                "machines and of the switches between them.",
+            )
         ]
 
     async def _keep_probing(self, peer: Node) -> None:

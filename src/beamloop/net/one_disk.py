@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from beamloop.config.cluster import Node, machine_of
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.devices import disk_groups, placed
 
 ONE_DISK = "one disk:"  # The alarm and the warning begin with this.
@@ -19,11 +20,14 @@ def share_one_disk(edges: Sequence[Node], devices: Mapping[str, str]) -> bool:
     return len(groups) == len(edges) > 1 and len(set(groups.values())) == 1
 
 
-def one_disk_alarms(edges: Sequence[Node], devices: Mapping[str, str]) -> list[str]:
+def one_disk_alarms(edges: Sequence[Node], devices: Mapping[str, str]) -> list[Alarm]:
     """The sentence that tells people so, or none."""
     if not share_one_disk(edges, devices):
         return []
     return [
-        f"{ONE_DISK} Both copies of every frame lie on one disk or file server, as far as the edge nodes can tell, so "
-        "they would be lost together. Give an edge node a disk of its own."
+        Alarm(
+            Code.ONE_DISK,
+            f"{ONE_DISK} Both copies of every frame lie on one disk or file server, as far as the edge nodes can tell, "
+            "so they would be lost together. Give an edge node a disk of its own.",
+        )
     ]

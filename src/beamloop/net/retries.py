@@ -11,6 +11,8 @@ from contextlib import contextmanager
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
+from beamloop.model.alarms import Alarm, Code
+
 log = logging.getLogger(__name__)
 
 ALARM_AFTER_S = 30.0
@@ -43,7 +45,7 @@ def retried(work: str, *errors: type[Exception]) -> Iterator[None]:
         failing.pop(work, None)
 
 
-def retry_alarms() -> tuple[str, ...]:
+def retry_alarms() -> tuple[Alarm, ...]:
     loop = asyncio.get_running_loop()
     return tuple(
         _alarm(work, it)
@@ -52,8 +54,9 @@ def retry_alarms() -> tuple[str, ...]:
     )
 
 
-def _alarm(work: str, failing: _Failing) -> str:
-    return (
+def _alarm(work: str, failing: _Failing) -> Alarm:
+    return Alarm(
+        Code.FAILING,
         f"failing: {work} has failed for {failing.last_at - failing.since:.0f} s ({failing.error}). It is still "
-        "being tried. Check the edge nodes and the control store."
+        "being tried. Check the edge nodes and the control store.",
     )

@@ -19,6 +19,7 @@ from msgspec.structs import asdict
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.model.setups import Veto
 from beamloop.science.calibration import BurstCalibration, Calibration, read_calibration
@@ -162,14 +163,17 @@ class Reducer:
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
         _seal(rows, np.zeros(0, PEAK))
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         places = self._hot_pixels.places()
         listed = ", ".join(f"({column}, {row})" for column, row in places[:_HOT_PIXELS_NAMED])
         more = " and more" if len(places) > _HOT_PIXELS_NAMED else ""
         alarms = self._finder.pedestal_tracker.alarms()
         if places:
             alarms.append(
-                f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}."
+                Alarm(
+                    Code.HOT_PIXELS,
+                    f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}.",
+                )
             )
         return alarms
 

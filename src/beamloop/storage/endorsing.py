@@ -16,6 +16,7 @@ from contextlib import suppress
 import numpy as np
 
 from beamloop.errors import BeamloopError
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, BatchId, Kind, Records
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
@@ -114,12 +115,15 @@ class Endorser:
         is_earlier = stream != marked(self._membership, stream) and stream in self._log.batches.bounds
         return None if is_ours or is_earlier else digest_of_stream(stream)
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         lasting = self._refused_at > self._refusing_since + ALARM_AFTER_S
         if lasting and self._host.now() < self._refused_at + ALARM_FOR_S:
             return [
-                "witness: The compute centre keeps sending batches that are malformed, or that the hutch has not "
-                "signed. They are turned away. docs/reference/control-store.md says when they may be trusted."
+                Alarm(
+                    Code.OTHER_PAST,
+                    "witness: The compute centre keeps sending batches that are malformed, or that the hutch has not "
+                    "signed. They are turned away. docs/reference/control-store.md says when they may be trusted.",
+                )
             ]
         return []
 

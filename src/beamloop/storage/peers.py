@@ -12,6 +12,7 @@ import zstandard
 from beamloop.config.cluster import Node, machine_of
 from beamloop.config.members import MemberList, Stage
 from beamloop.errors import BeamloopError, NotListening, Refused
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.calls import Caller, Done
 from beamloop.net.devices import disks_of, placed
 from beamloop.net.host import Host
@@ -164,8 +165,12 @@ class Peers:
             (it.settings_generation for it in self.by_name.values() if it.copied_at >= time), default=0
         )
 
-    def alarms(self) -> list[str]:
-        alarms = [f"address: {peer.wrong_address}" for peer in self.by_name.values() if peer.wrong_address]
+    def alarms(self) -> list[Alarm]:
+        alarms = [
+            Alarm(Code.NETWORK, f"address: {peer.wrong_address}")
+            for peer in self.by_name.values()
+            if peer.wrong_address
+        ]
         if self._node.role == "edge":
             devices = {name: peer.holdings.device for name, peer in self.by_name.items() if peer.holdings}
             alarms += one_disk_alarms(self.tier, devices | {self._node.name: self._space.device})

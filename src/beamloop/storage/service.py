@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Corrupt, Refused
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
@@ -75,7 +76,7 @@ class EarlierCopies(Protocol):
 
     def single_copies(self) -> int | None: ...
 
-    def alarms(self) -> list[str]: ...
+    def alarms(self) -> list[Alarm]: ...
 
 
 class Storage:
@@ -168,26 +169,39 @@ class Storage:
             "damaged_batches_total": self.log.damaged_batches,
         }
 
-    def alarms(self) -> list[str]:
-        alarms = [f"{'disk' if self.log.trouble else 'copies'}: {self.trouble}"] if self.trouble else []
+    def alarms(self) -> list[Alarm]:
+        code, name = (Code.DISK_FAULT, "disk") if self.log.trouble else (Code.NO_PARTNER, "copies")
+        alarms = [Alarm(code, f"{name}: {self.trouble}")] if self.trouble else []
         alarms += self.peers.alarms() + self._upkeep.alarms() + self._drain.alarms()
         if self.log.volumes.unreadable:
             alarms.append(
-                f"disk: {len(self.log.volumes.unreadable)} files cannot be read. Check or replace the disk."
+                Alarm(
+                    Code.DISK_FAULT,
+                    f"disk: {len(self.log.volumes.unreadable)} files cannot be read. Check or replace the disk.",
+                )
             )
         if 0 < (left_s := self.log.space.time_left_s) < TIME_LEFT_ALARM_S:
             alarms.append(
-                f"disk: It will be full in about {left_s / 60:.0f} minutes. Check the archive and the link."
+                Alarm(
+                    Code.DISK_FILLING,
+                    f"disk: It will be full in about {left_s / 60:.0f} minutes. Check the archive and the link.",
+                )
             )
         if self.repair.alone:
             alarms.append(
-                f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
-                + " Repair is paused for a restart." * bool(self.repair.paused)
+                Alarm(
+                    Code.ONE_COPY,
+                    f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
+                    + " Repair is paused for a restart." * bool(self.repair.paused),
+                )
             )
         if self._host.now() < self._unproven_at + UNPROVEN_ALARM_S:
             alarms.append(
-                "archive: A peer speaks for the archive without this node's archive.secret, so no pixels are trimmed "
-                "on its word. Give that file to every archive node, and restart them."
+                Alarm(
+                    Code.ARCHIVE_SETUP,
+                    "archive: A peer speaks for the archive without this node's archive.secret, so no pixels are "
+                    "trimmed on its word. Give that file to every archive node, and restart them.",
+                )
             )
         alarms += self.earlier.alarms() if self.earlier else []
         alarms += self._endorser.alarms() if self._endorser else []

@@ -12,6 +12,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.metrics import MetricConfig
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.store import open_store
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.user_metrics import UserMetrics
 from beamloop.net.calls import Answer, Router
 from beamloop.net.health import Health, answer_health
@@ -62,7 +63,9 @@ async def serve(
     router.call(UserMetricsQuery, answer)
     answer_health(
         router,
-        lambda: Health(alarms=tuple(f"metric: {it.name}: {it.trouble}" for it in averagers if it.trouble)),
+        lambda: Health().raising(
+            *(Alarm(Code.USER_METRIC, f"metric: {it.name}: {it.trouble}") for it in averagers if it.trouble)
+        ),
     )
     with closing(open_store(host, cluster)) as store, closing(frames):
         async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:

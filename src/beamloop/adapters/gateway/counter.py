@@ -16,6 +16,7 @@ from beamloop.adapters.gateway.lateness import PATIENCE_S, UNDATED, Lateness
 from beamloop.adapters.gateway.lead import ANSWER_WITHIN_S, Lead
 from beamloop.adapters.gateway.notes import Notes
 from beamloop.adapters.gateway.protocol import (
+    PILING_UP,
     Arming,
     AskLead,
     BookCopy,
@@ -28,6 +29,7 @@ from beamloop.adapters.gateway.protocol import (
 from beamloop.config.cluster import Cluster
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.errors import BeamloopError, NotListening, Refused, Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -199,4 +201,7 @@ class Counter:
             )
         for series in register.read(self._host.now())[-1:] if register else ():
             alarms += (it for it in series.warnings if it.startswith("detector: "))
-        return Health(active=bool(register), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))
+        coded = (
+            Alarm(Code.SAVING_SLOW if it == PILING_UP else Code.DETECTOR, it) for it in dict.fromkeys(alarms)
+        )
+        return Health(active=bool(register), gauges=gauges).raising(*coded)

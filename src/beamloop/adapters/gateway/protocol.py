@@ -11,6 +11,8 @@ from beamloop.net.wire import Message
 
 UNIQUE_START = 1  # In place of a random number, for an arming whose key no other has.
 
+PILING_UP = "Frames are not being saved fast enough, so they pile up in the detector."  # An alarm.
+
 
 class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     """Some messages of one series, as one receiver saw them. Telling it twice is harmless."""

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from beamloop.adapters.gateway.lateness import UNKNOWN_DELAY_S
 from beamloop.adapters.gateway.messages import End, Fetch, Image, Parsed, Pixels, Start, Unassembled
 from beamloop.adapters.gateway.overload import Overload
-from beamloop.adapters.gateway.protocol import UNIQUE_START, ReportSightings, SeriesKnown, Sighting
+from beamloop.adapters.gateway.protocol import PILING_UP, UNIQUE_START, ReportSightings, SeriesKnown, Sighting
 from beamloop.adapters.gateway.socket_queue import SocketQueue
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
@@ -119,9 +119,7 @@ class Receiver:
     @property
     def alarms(self) -> list[str]:
         recent = [self._trouble] if self._host.now() < self._troubled_at + _TROUBLE_SHOWN_S else []
-        return (
-            recent + ["Frames are not being saved fast enough, so they pile up in the detector."] * self.full
-        )
+        return recent + [PILING_UP] * self.full
 
     def read_sparingly(self) -> None:
         """From now on, take little more than is being saved. The rest is safer in the detector."""

@@ -32,7 +32,7 @@ GROWING_SLICES = 3  # The newest may not be counted in full yet.
 WEAKEST_SIGHT = 2.0  # Moves that could not have shown an upset by this factor prove nothing.
 FIRST_LOOK_MOVES = 15  # That is judged after so many already, to save beam time.
 LAG_SLACK_S = 0.15
-_LAG_WARNINGS = "readback: The gateway took", "counter: Frames are saved before"
+_LAG_WARNINGS = "readback: The gateway took", "counter: lag: "
 
 
 class Rates(NamedTuple):

@@ -1,11 +1,11 @@
 """The plain answers at the top of the page and of `beamloop status`."""
 
-import re
 from collections.abc import Collection, Sequence
 
 from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER, OUTAGE
 from beamloop.api.conditions.causes import Look
 from beamloop.api.conditions.documents import Answer, Condition, Event, Loss
+from beamloop.model.alarms import Code
 
 
 def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look: Look) -> Answer:
@@ -15,12 +15,15 @@ def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look
     if worst and worst not in lasting and not any(KINDS[it].severity == "critical" for it in lasting):
         return Answer("warning", "Not known", f"This has just been seen: {KINDS[worst].title.lower()}.")
     if risk := next((it for it in conditions if KINDS[it.code].saving), None):
-        minutes = [
-            int(it) for it in re.findall(r"will be full in about (\d+) minutes", " ".join(risk.details))
+        times_s = [
+            node.gauges["disk_time_left_s"]
+            for node in look.nodes
+            if "disk_time_left_s" in node.gauges
+            and any(it.code == Code.DISK_FILLING for it in node.coded_alarms)
         ]
         title = KINDS[risk.code].saving
-        if risk.code == "disk_filling" and minutes:
-            title = f"Yes, but a disk is full in about {max(min(minutes), 1)} min"
+        if risk.code == "disk_filling" and times_s:
+            title = f"Yes, but a disk is full in about {max(round(min(times_s) / 60), 1)} min"
         return Answer("critical" if risk.severity == "critical" else "warning", title, risk.data)
     if not look.is_saving:
         return Answer("warning", "No frames are arriving", "The frames that came earlier are safe.")

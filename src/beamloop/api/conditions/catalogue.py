@@ -1,6 +1,9 @@
-"""Every condition, with what it means and what to do. Within one severity, causes come before their effects."""
+"""Every condition, with what it means and what to do. Within one severity, causes come before their effects.
 
-import re
+Any conditions can hold together. So each says what it does to the data itself, and none says that frames are saved or
+that nothing is lost. Only `answers` says so, from counts.
+"""
+
 from typing import NamedTuple
 
 from beamloop.api.conditions.documents import Severity
@@ -15,31 +18,28 @@ class Kind(NamedTuple):
     title: str
     data: str
     action: str
-    # A regular expression for the start of the nodes' alarms and the results' warnings that raise it.
-    raised_by: str = ""
     saving: str = ""  # If it puts data at risk: the answer to "Are frames being saved?".
     explained_by: tuple[str, ...] = ()  # It is left out while one of these conditions holds.
     steady_s: float = STEADY_S  # It begins and ends once its cause has been there, or gone, for so long.
 
 
-_UNHARMED = "Saved frames are safe."
+_HARMLESS = "This does not affect saving."
 _NOTHING = "Nothing, unless it surprises you."
 _SUPPORT = "If it lasts, call the beamline's computing support."
 _START = "Check that its machine is on, and run `beamloop up` there."
-_KEPT = "They are kept as near misses, unless a sender is overloaded or an edge disk is half full."
+_KEPT = "Their pixels are kept as near misses only while senders keep up and edge disks are under half full."
 
 
-def _note(title: str, data: str, action: str, raised_by: str = "") -> Kind:
-    return Kind("info", title, data, action, raised_by, steady_s=0.0)
+def _note(title: str, data: str, action: str) -> Kind:
+    return Kind("info", title, data, action, steady_s=0.0)
 
 
 KINDS = {
     "not_saving": Kind(
         "critical",
         "New frames cannot be saved",
-        "New frames wait in memory for about a minute at most, and are then lost. Earlier ones are still on disk.",
+        "New frames wait in memory for about a minute at most, and are then lost.",
         "Close the shutter. Start the nodes and senders that are down, or free their disks.",
-        "The detector has taken frames that results do not show yet",
         saving="No, new frames are not saved",
     ),
     "gateway_down": Kind(
@@ -54,16 +54,14 @@ KINDS = {
         "Some frames are not reaching the disks",
         "Those frames are lost unless they arrive soon.",
         "Check the detector's senders and the network. If there are too many hits, lower the frame rate.",
-        "lane: |lost pixels: Lane",
         saving="No, only some are saved",
         explained_by=("not_saving",),
     ),
     "disk_filling": Kind(
         "critical",
         "A disk will soon be full",
-        "Nothing is lost yet. Once the disks are full, new frames are lost.",
+        "Once the disks are full, new frames are lost.",
         "Lower the frame rate, or free space on that disk. Ask computing support to check the link to the archive.",
-        "disk: It will be full",
         saving="Yes, but not for long",
     ),
     # It may never end, so it comes after the other critical ones, and hides none of them.
@@ -72,15 +70,13 @@ KINDS = {
         "Saved data can no longer be found",
         "Both copies of some frames are out of reach. They are lost unless a disk comes back.",
         "Do not wipe any disk. Start every node, and call the beamline's computing support.",
-        "lost: |lost pixels: The archive",
         saving="Some saved frames are gone",
     ),
     "edge_down": Kind(
         "warning",
         "A node that saves frames is down",
-        "Nothing is lost. New frames still get two copies. Those on the missing node are being copied again.",
+        "The frames that it holds lack a copy until they are copied again. New frames need two other nodes.",
         f"{_START} Stop no other node. {_SUPPORT}",
-        "copies: No other node",
         saving="Yes, but some have one copy",
         explained_by=("not_saving",),
     ),
@@ -89,15 +85,13 @@ KINDS = {
         "A disk is full or failing",
         "That node may be unable to save, so the others have less to spare.",
         "Free, check or replace the disk.",
-        "disk: |memory: |corrupt: ",
         saving="Yes, but a disk is in trouble",
     ),
     "one_copy": Kind(
         "warning",
         "Some frames have only one safe copy",
-        "Nothing is lost yet, but one more failure could lose them. They are copied as soon as there is room.",
+        "One more failure could lose them. They are copied as soon as there is room.",
         f"Stop no machine until this has ended. {_SUPPORT}",
-        "copies: |one rack: |retired: |pixels: Those",
         saving="Some have only one copy",
         explained_by=("not_saving", "edge_down"),
     ),
@@ -106,28 +100,26 @@ KINDS = {
         "Saving is falling behind",
         "The hits are counted, but their pixels wait to be saved, and are lost if they wait too long.",
         "Lower the frame rate or the hit rate, or check the network between the edge nodes.",
-        "pixels: |network: Second copies",
         saving="Yes, but late",
         explained_by=("not_saving", "frames_dropped"),
     ),
     "control_down": Kind(
         "warning",
         "Steering is out of order",
-        "Frames are saved without it, but moves may be refused and results may be late.",
+        "Saving does not depend on it, but moves may be refused and results may be late.",
         f"Start the store and agent nodes that are down, or do what the details say. {_SUPPORT}",
     ),
     "node_down": Kind(
         "warning",
         "A node does not answer",
-        "Frames are saved without it. Results may be late if it has no standby.",
+        "Saving does not depend on it. Results may be late if it has no standby.",
         f"{_START} {_SUPPORT}",
     ),
     "archive_unreachable": Kind(
         "warning",
         "The archive is not taking frames",
-        "The beamline keeps two copies of each frame, but its disks fill up meanwhile.",
+        "The beamline's disks must keep the frames meanwhile, and fill up.",
         f"Check the link to the compute centre, and the archive nodes. {_SUPPORT}",
-        "link: ",
         explained_by=("not_saving", "edge_down"),
     ),
     "network": Kind(
@@ -135,19 +127,18 @@ KINDS = {
         "Some nodes cannot reach each other",
         "Saving and results take another way if there is one.",
         f"Check the network and the addresses in the cluster file. {_SUPPORT}",
-        "network: |edge: |address: |experiment: ",
         explained_by=("not_saving", "edge_down"),
     ),
     "jet_off": Kind(
         "warning",
         "The jet has stopped, or misses the beam",
-        "The frames are saved, but they are empty, so beam time is being wasted.",
+        "The frames are empty, so beam time is being wasted.",
         "Look at the injector. Restart the flow, or move the jet back into the beam.",
     ),
     "no_beam": Kind(
         "warning",
         "There is no beam",
-        "The frames are saved, but their monitor reads zero or is negative. Sample is being wasted if the jet runs.",
+        "The frames' monitor reads zero or is negative. Sample is being wasted if the jet runs.",
         "Check the shutter and the state of the source. Turn the sign of a monitor with negative pulses.",
     ),
     "threshold": Kind(
@@ -159,16 +150,15 @@ KINDS = {
     "no_hits": Kind(
         "warning",
         "There are no hits",
-        "The frames are saved, but none shows a crystal.",
+        "No frame shows a crystal.",
         "Check that the sample has not run out or settled. The live view shows what the detector sees.",
         explained_by=("jet_off", "no_beam", "threshold"),
     ),
     "waits_for_person": Kind(
         "warning",
         "A move waits for a person",
-        "The frames are saved, but belong to no setting until the move is confirmed.",
+        "The frames belong to no setting until the move is confirmed.",
         "Set the knob by hand, and confirm that on the page or with `beamloop steer --confirm`.",
-        "manual: ",
         steady_s=0.0,
     ),
     "detector": Kind(
@@ -176,50 +166,44 @@ KINDS = {
         "The detector or its sender has a fault",
         "Some frames may be refused, incomplete or left out of the results.",
         "Do what the details say.",
-        "detector: (?!hot pixels)|gateway: |frames: (?!A lane sends raw)|pedestal: "
-        "|counter: The|reduction: (?!The geometry)",
     ),
     "instrument": Kind(
         "warning",
         "A motor or the frame counter has a fault",
-        "The frames are saved, but may belong to no setting, and moves may be refused.",
+        "The frames may belong to no setting, and moves may be refused.",
         "Do what the details say.",
-        "readback: The knobs do not answer",
         explained_by=("not_saving", "gateway_down", "control_down"),
     ),
     "ice": Kind(
         "warning",
         "There is ice in the beam",
-        "The frames are saved. Those that show only ice do not count as hits.",
+        "Frames that show only ice do not count as hits.",
         "Check the nozzle for ice, whose strong spots can harm the detector.",
-        "ice: ",
     ),
     "geometry": Kind(
         "warning",
         "The geometry or the unit cell does not fit",
-        "Every hit is saved, and can be indexed again. Until then the yield is too low.",
+        "The yield is too low until the hits are indexed again.",
         "Apply the correction that the page or `beamloop advice` offers.",
-        "geometry: |cell: |distance or cell: |energy: ",
     ),
     "indexing_stopped": Kind(
         "warning",
         "The compute centre is not indexing",
-        "No frame is at risk. The waiting hits are indexed later.",
+        f"{_HARMLESS} The waiting hits are indexed later.",
         f"Check the workers and the link to the compute centre. {_SUPPORT}",
-        "indexing: ",
         explained_by=("not_saving",),
     ),
     "no_frames": Kind(
         "warning",
         "No frames are arriving from the detector",
-        _UNHARMED,
+        "If the detector is taking frames, they may be lost.",
         "Nothing, if the detector was stopped on purpose. Otherwise arm it, and check its sender.",
         explained_by=("not_saving", "gateway_down", "frames_dropped"),
     ),
     "results_late": Kind(
         "warning",
         "The results on show are out of date",
-        "Frames are still being saved, and the results will catch up.",
+        "The newest frames are not counted yet.",
         f"Judge no move until they do. {_SUPPORT}",
         explained_by=("not_saving", "gateway_down"),
         steady_s=4.0,
@@ -229,24 +213,21 @@ KINDS = {
         "A node reports a fault",
         "The details say what it affects.",
         "Do what the details say.",
-        "witness: The",
     ),
     "one_disk": _note(
         "Both copies of each frame are on one disk",
         "The loss of that disk would take both.",
         "Before the next beam time, give the second edge node a disk of its own.",
-        "one disk: ",
     ),
     "archive_setup": _note(
         "The archive is not set up as it should be",
-        "The beamline's disks keep their copies meanwhile, and may fill up.",
+        "The beamline's disks may have to keep the frames meanwhile, and fill up.",
         "Do what the details say when there is time.",
-        "racks: |archive: ",
     ),
     "node_restarted": _note("A node died and was restarted", "It catches up by itself.", _NOTHING),
-    "catching_up": _note(
-        "A node is starting or catching up", "Results may be late.", "Wait.", "history: |takeover: "
-    )._replace(steady_s=STEADY_S),
+    "catching_up": _note("A node is starting or catching up", "Results may be late.", "Wait.")._replace(
+        steady_s=STEADY_S
+    ),
     "workers_down": _note(
         "Some indexing workers do not answer", "The others take their hits.", "Start them again by day."
     )._replace(steady_s=STEADY_S),
@@ -254,49 +235,35 @@ KINDS = {
         "This setting lacks some frames",
         "The results leave them out, and say how many there are.",
         _NOTHING,
-        "coverage: |lost pixels: |series: |leap: ",
     ),
     "frame_numbers": _note(
         "Some frames came with wrong numbers",
-        "They are saved, but not counted.",
+        "They are not counted.",
         "Check the detector's sender.",
-        "identity: ",
     ),
     "drop_outs": _note(
         "The jet or the beam drops out now and then",
         "The empty frames cost beam time.",
         "Check the jet if this goes on.",
-        "jet off: |jet unknown: |beam off: ",
     )._replace(explained_by=("jet_off", "no_beam"), steady_s=STEADY_S),
     "near_misses": _note(
         "The threshold or mask rejects some hits",
         f"Those frames do not count as hits. {_KEPT}",
         _NOTHING,
-        "near misses: ",
     )._replace(explained_by=("threshold",)),
     "stray_spots": _note(
         "Some spots are not from the sample's crystals",
         "They do not count towards the yield.",
         "Do what the details say when there is time.",
-        "salt: |streak: |hot pixels: |detector: |second_cell: ",
     ),
     "no_cell": _note(
         "No unit cell is known yet",
-        "Every hit is saved, and can be indexed later.",
+        "The hits are indexed once there is one.",
         "Accept the cell that the page or `beamloop advice` offers.",
-        "no cell: ",
     ),
     "remark": _note(
         "There is a remark on this setting",
-        "No frame is at risk.",
+        _HARMLESS,
         _NOTHING,
-        "frames: |hutch: |metric: |upset: |readback: |reduction: |counter: |witness: ",
     ),
 }
-
-_PATTERNS = [(code, re.compile(kind.raised_by)) for code, kind in KINDS.items() if kind.raised_by]
-
-
-def code_of(sentence: str) -> str | None:
-    """The first condition that this alarm or warning raises."""
-    return next((code for code, pattern in _PATTERNS if pattern.match(sentence)), None)

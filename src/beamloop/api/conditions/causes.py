@@ -4,11 +4,11 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from msgspec import UNSET
-
-from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER, code_of
+from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER
+from beamloop.api.conditions.meanings import OF_ALARM, condition_of
 from beamloop.api.documents import NodeReport
-from beamloop.model.results import EARLIER, Result, Window
+from beamloop.model.alarms import Alarm, Code, WarningKind, kind_of
+from beamloop.model.results import Result, Window
 
 NOW_WINDOWS = 2  # Say whether there is beam and a jet.
 SETTLED_S, JUDGED_S = 2.0, 3.0  # Frames have so long to be saved. Then those of so many seconds are judged.
@@ -17,8 +17,6 @@ KEEPING_UP = 0.9  # Of the frame rate.
 NO_HITS_WINDOWS, NO_HITS_FRAMES = 30, 1000
 RESTART_SHOWN_S = 15.0
 MOST_DETAILS = 6
-
-_CODE_BY_ROLE = {"store": "control_down", "agent": "instrument", "gateway": "detector"}  # For other alarms.
 
 Cause = tuple[str, str]  # A condition's code, and a sentence for its details, which may be empty.
 
@@ -96,19 +94,18 @@ def _of_nodes(nodes: Sequence[NodeReport], look: Look) -> Iterator[Cause]:
                 f"{node.name} died{f' {len(deaths)} times in an hour' * (len(deaths) > 1)}.",
             )
     for node in nodes:
-        for alarm in node.alarms:
+        for alarm in node.coded_alarms:
             yield _code_of_alarm(alarm, node, look), f"{node.name}: {alarm}"
 
 
-def _code_of_alarm(alarm: str, node: NodeReport, look: Look) -> str:
-    code = code_of(alarm) or _CODE_BY_ROLE.get(node.role, "other")
+def _code_of_alarm(alarm: Alarm, node: NodeReport, look: Look) -> str:
+    code = OF_ALARM[alarm.code]
     if (code, node.role) == ("edge_down", "archive"):  # Without a partner it raises an edge node's alarm.
         return "archive_unreachable"
     if code == "not_saving" and look.saved_share >= KEEPING_UP:  # The agent does not see what is saved.
         return "results_late"
-    if (
-        code == "frames_dropped" and alarm in look.unchanged_alarms
-    ):  # A lane repeats its count long after a loss.
+    # A lane repeats its count long after a loss.
+    if alarm.code == Code.PIXELS_GIVEN_UP and alarm in look.unchanged_alarms:
         return "frames_missing"
     sound = [it.state != "silent" and not it.alarms for it in look.nodes if it.role == "store"]
     if (code, node.role) == ("control_down", "store") and 2 * sum(sound) > len(sound):
@@ -140,7 +137,7 @@ def _of_beam_and_jet(windows: Sequence[Window], result: Result) -> Iterator[Caus
     frames = sum(it.edge.included for it in windows[-NOW_WINDOWS:])
     no_jet = sum(it.no_jet for it in windows[-NOW_WINDOWS:])
     with_beam = frames - sum(it.lost_frames for it in windows[-NOW_WINDOWS:]) + no_jet
-    is_unknown = any(warning.startswith("jet unknown:") for warning in result.warnings)
+    is_unknown = WarningKind.JET_UNKNOWN in map(kind_of, result.warnings)
     # A pulse pattern may leave most frames without beam, and droplets many without a jet.
     if frames and not with_beam:
         yield "no_beam", ""
@@ -153,14 +150,9 @@ def _of_beam_and_jet(windows: Sequence[Window], result: Result) -> Iterator[Caus
 
 
 def _of_result(result: Result | None) -> Iterator[Cause]:
-    if result is None:
-        return
-    near = result.edge.near_misses
-    rejects_most = near is not UNSET and near.default_hits > result.edge.hits
-    for warning in result.warnings:
-        if not warning.startswith(f"{EARLIER}:"):
-            code = code_of(warning) or "remark"
-            yield "threshold" if code == "near_misses" and rejects_most else code, warning
+    for warning in result.warnings if result else ():
+        if result and (code := condition_of(warning, result)):
+            yield code, warning
 
 
 def _listed(names: Sequence[str]) -> str:

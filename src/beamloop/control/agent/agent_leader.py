@@ -24,6 +24,7 @@ from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer, Stored
 from beamloop.control.agent.counter import saved_frames
+from beamloop.control.agent.counter.counting import NOTHING_SAVED
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Dating
 from beamloop.control.agent.counter.forgotten_series import ForgottenSeries
 from beamloop.control.agent.counter.numbering import SeriesNumbering
@@ -47,6 +48,7 @@ from beamloop.control.steering import SubmitCommand, command_key, read_decision
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch
 from beamloop.net.host import Host
@@ -156,7 +158,7 @@ class AgentLeader:
     ) -> None:
         self.sequencer = sequencer
         self.committer = committer
-        self._troubles: dict[str, str] = {}
+        self._troubles: dict[str, Alarm] = {}
         self._host = host
         self._store = store
         self._term = term
@@ -210,9 +212,9 @@ class AgentLeader:
         for name in self.sequencer.head.blockers:
             tasks.create_task(mover.await_predecessor(name))
 
-    def alarms(self) -> list[str | None]:
-        blocked = map(blocked_notice, self.sequencer.head.blockers)
-        return [*self._troubles.values(), self.committer.trouble, *blocked]
+    def alarms(self) -> list[Alarm]:
+        blocked = (Alarm(Code.INSTRUMENT, blocked_notice(it)) for it in self.sequencer.head.blockers)
+        return [*self._troubles.values(), Alarm(Code.STEERING, self.committer.trouble or ""), *blocked]
 
     async def submit(self, request: SubmitCommand) -> Reply:
         # If the retry of a stop had to wait, a standby would halt the motors for it, and so end a later move.
@@ -401,4 +403,6 @@ class AgentLeader:
             return
         if subject not in self._troubles:
             log.warning(trouble)
-        self._troubles[subject] = trouble
+        self._troubles[subject] = Alarm(
+            Code.NOTHING_SAVED if trouble is NOTHING_SAVED else Code.INSTRUMENT, trouble
+        )

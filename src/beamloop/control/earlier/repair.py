@@ -19,6 +19,7 @@ from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.earlier.last_seen import LastSeen
 from beamloop.control.earlier.scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.calls import Caller
 from beamloop.net.host import EarlierFolders, Host
 from beamloop.storage.batchset import BatchSet
@@ -154,7 +155,7 @@ class EarlierRepair:
             return None
         return sum(it.n_batches + len(it.lacking) for it in self._singles)
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         alarms = [f"copies: The earlier experiments cannot be checked. {self._trouble}"] * bool(self._trouble)
         for it in self._own():
             text = f"copies: {it.n_batches} batches of the earlier experiment {it.experiment} have one copy"
@@ -171,7 +172,7 @@ class EarlierRepair:
                 alarms.append(f"{text}. {failure} Mend that, add a node, or delete the experiment.")
             else:
                 alarms.append(f"{text}, until every node answers and repair has made another.")
-        return alarms + self.scrub.alarms()
+        return [Alarm(Code.ONE_COPY, it) for it in alarms] + self.scrub.alarms()
 
     def changed(self, experiment: str) -> None:
         """This node's folder of it has been written to."""

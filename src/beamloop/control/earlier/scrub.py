@@ -12,6 +12,7 @@ from functools import partial
 from typing import NoReturn, Protocol
 
 from beamloop.errors import BeamloopError, Refused
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.host import Disk, EarlierFolders, Host
 from beamloop.storage import segment as files
 from beamloop.storage.batchset import BatchSet
@@ -46,10 +47,13 @@ class EarlierScrub:
         # By experiment and file: the batches that cannot be read from it.
         self._damaged: dict[tuple[str, str], BatchSet] = {}
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         return [
-            f"disk: Files of the earlier experiment {name} are damaged. They are written anew once another node holds "
-            "what cannot be read, and nobody serves it. If this lasts, export it and replace the disk."
+            Alarm(
+                Code.DISK_FAULT,
+                f"disk: Files of the earlier experiment {name} are damaged. They are written anew once another node "
+                "holds what cannot be read, and nobody serves it. If this lasts, export it and replace the disk.",
+            )
             for name in sorted({name for name, _ in self._damaged})
         ]
 

@@ -12,6 +12,7 @@ from typing import NamedTuple, NoReturn, Protocol
 from beamloop.control.store.protocol import Writes
 from beamloop.control.store.table import Table
 from beamloop.errors import Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.health import Health
 from beamloop.net.host import Host
 
@@ -89,8 +90,8 @@ class SingleDatabase:
         self._doubted = False
 
     def health(self) -> Health:
-        alarms = (self._trouble,) if self._trouble else ()
-        return Health(ready=not alarms, active=True, gauges={"keys": len(self.table.entries)}, alarms=alarms)
+        health = Health(ready=not self._trouble, gauges={"keys": len(self.table.entries)})
+        return health.raising(Alarm(Code.STORE, self._trouble or ""))
 
     async def _write_waiting(self) -> None:
         merged: dict[str, bytes | None] = {}

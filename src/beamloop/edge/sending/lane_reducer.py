@@ -22,6 +22,7 @@ from beamloop.edge.settings.doubts import Generations, doubting
 from beamloop.edge.settings.setup_transfer import Described, fetch_setup
 from beamloop.edge.settings.succession import Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.ring_height import RingHeight
 from beamloop.model.setups import Veto
 from beamloop.net.host import Host
@@ -119,11 +120,18 @@ class LaneReducer:
         """Whether a reducer is still on its way at the first try."""
         return any(digest not in self._unfetched for digest in self._missing())
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         if failure := self._failures.get(self._using):
-            return [f"frames: A lane sends raw frames, which is slow, because it has no reducer: {failure}"]
-        own: Callable[[], list[str]] = getattr(self.reducer, "alarms", list)
-        return [*own(), self._hang] if self._host.now() < self._hang_told_until else own()
+            return [
+                Alarm(
+                    Code.RAW_FRAMES,
+                    f"frames: A lane sends raw frames, which is slow, because it has no reducer: {failure}",
+                )
+            ]
+        own: Callable[[], list[Alarm]] = getattr(self.reducer, "alarms", list)
+        return (
+            [*own(), Alarm(Code.REDUCTION, self._hang)] if self._host.now() < self._hang_told_until else own()
+        )
 
     def note_hang(self, block: Block) -> None:
         self._hang = (

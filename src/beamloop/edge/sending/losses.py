@@ -7,6 +7,7 @@ from beamloop.config.cluster import Node
 from beamloop.edge.protocol import Shortage
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Outbox
+from beamloop.model.alarms import Alarm, Code
 
 ALARM_S = 30.0
 KEPT_ONCE = (
@@ -28,9 +29,9 @@ class Losses:
         self._reason, self._lost_at = self._bottleneck(block, now), now
         return self._reason
 
-    def alarms(self, now: float) -> list[str]:
+    def alarms(self, now: float) -> list[Alarm]:
         alarm = f"lost pixels: Lane {self._lane} has given up the pixels of {self._frames:,} frames. {self._reason}"
-        return [alarm] * (now < self._lost_at + ALARM_S)
+        return [Alarm(Code.PIXELS_GIVEN_UP, alarm)] * (now < self._lost_at + ALARM_S)
 
     def _bottleneck(self, block: Block, now: float) -> str:
         outbox, raw = self._outbox, not block.was_reduced and block.counted_hits is None

@@ -12,6 +12,8 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from beamloop.edge.protocol import LaneState, SetupNews
+from beamloop.model.alarms import Alarm
+from beamloop.model.received_alarms import received_alarms
 from beamloop.net.host import Host
 
 LOAD_WITHIN_S = 10.0
@@ -67,5 +69,6 @@ class LaneSetups:
                 async with asyncio.timeout(left_s + 0.001):
                     await self._heard.wait()
 
-    def alarms(self) -> list[str]:
-        return sorted({alarm for state in self._states.values() for alarm in state.alarms})
+    def alarms(self) -> list[Alarm]:
+        states = self._states.values()
+        return sorted({alarm for it in states for alarm in received_alarms(it.alarms, it.alarm_codes)})

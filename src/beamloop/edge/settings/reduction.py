@@ -36,6 +36,7 @@ from beamloop.edge.settings.ring_memory import RingMemory
 from beamloop.edge.settings.setup_transfer import Described, describe
 from beamloop.edge.settings.succession import Position, Succession
 from beamloop.errors import InputError
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
 
@@ -139,7 +140,7 @@ class LiveReducer:
         setup = next((it.setup for it in self.in_force.reduction.replaced if it.digest == digest), None)
         return self.recall.describe(setup) if setup else None
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         own = getattr(self._reducers.get(self.in_force.reduction.digest), "alarms", list)
         return [*self._troubles(), *own(), *self.followers.alarms()]
 
@@ -267,7 +268,7 @@ class LiveReducer:
 
     async def _build_forever(self) -> NoReturn:
         """Get the reducer in force from the files, or else from its stored setup."""
-        told: list[str] = []
+        told: list[Alarm] = []
         while True:
             self._switched.clear()
             wanted = self.in_force.reduction
@@ -331,11 +332,11 @@ class LiveReducer:
             )
         )
 
-    def _troubles(self) -> list[str]:
+    def _troubles(self) -> list[Alarm]:
         wanted = self.in_force.reduction
         differs = self._own and self._own_order == wanted.order and wanted.digest not in (0, self._own.digest)
         causes = self._unreadable or (_DIFFERS if differs else ""), self._lacks
-        return [f"reduction: {cause}" for cause in causes if cause]
+        return [Alarm(Code.REDUCTION, f"reduction: {cause}") for cause in causes if cause]
 
 
 def _digest_of(reducer: Reduces | None) -> int:

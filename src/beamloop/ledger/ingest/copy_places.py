@@ -28,7 +28,7 @@ class CopyPlaces:
         """A silent node's copies do not count, since it may be dead."""
         holdings = {node.name: held for node in edges if (held := answers.get(node.name))}
         self._devices |= {name: held.device for name, held in holdings.items()}
-        self._warnings = one_disk_alarms(edges, self._devices)
+        self._warnings = list(map(str, one_disk_alarms(edges, self._devices)))
         self._batches_in_one_rack = UNSET
         if not (ways := self._ways_to_lie_apart(edges)):
             return

@@ -12,6 +12,7 @@ import numpy as np
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.publishing.near_miss_warnings import near_miss_warnings
 from beamloop.ledger.publishing.tag_results import tag_warnings
+from beamloop.model.alarms import kind_of
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
 from beamloop.model.results import EARLIER
@@ -96,7 +97,7 @@ def _on_pixels(epoch_entries: EpochEntries) -> Iterator[str]:
         Mark.LOST
     ).any():
         yield (
-            f"lost pixels: The archive has lost those of {gone:,} hits, so they cannot be exported or merged. The "
+            f"lost pixels: archive: It has lost those of {gone:,} hits, so they cannot be exported or merged. The "
             "epoch's list of frames without pixels names them. Put the archive's folders back."
         )
     if not rows_alone:
@@ -148,7 +149,7 @@ def _on_finding(epoch_entries: EpochEntries, finding: Finding) -> list[str]:
     end = _windows_until_beam_ended(epoch_entries)
     if lately := _warnings_in(_last(RECENT_WINDOWS, end), epoch_entries, finding):
         when = "in the last few seconds" if end == len(counts) else "in the last few seconds with beam"
-        return [warning.replace(": ", f": {when}, ", 1) for warning in lately]
+        return [it.replace(f"{kind_of(it)}: ", f"{kind_of(it)}: {when}, ", 1) for it in lately]
     if not of_epoch:
         return []
     frames = int(counts.sum())
@@ -235,7 +236,7 @@ def _on_counts(epoch_entries: EpochEntries) -> Iterator[str]:
         epoch_entries, "included"
     ):
         yield (
-            f"reduction: {other:,} frames were reduced with another mask, calibration or threshold than this "
+            f"reduction: left out: {other:,} frames were reduced with another mask, calibration or threshold than this "
             "epoch's, or lack packets or modules, and are left out of the verdicts. Check that every edge node has "
             "loaded the change. If a module is dead, add it to the mask."
         )

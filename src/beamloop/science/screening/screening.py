@@ -338,7 +338,7 @@ _WARNINGS = {
         " peaks. Check the jet's alignment, or mask the line."
     ),
     Finding.HOT_PIXELS: (
-        "detector: hot pixels light up in {share} of the frames. They are not counted as peaks. `beamloop "
+        "detector: hot pixels: they light up in {share} of the frames. They are not counted as peaks. `beamloop "
         "status` lists them; add them to the mask. Until then, a frame that they would make a hit is stored whole."
     ),
     Finding.PEDESTAL_DRIFT: (

@@ -16,6 +16,7 @@ from typing import NoReturn, TypeVar
 import numpy as np
 
 from beamloop.errors import Corrupt
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import Kind, Table
 from beamloop.net.host import Disk
 from beamloop.storage import segment as files
@@ -62,9 +63,9 @@ class Upkeep:
         if 0 <= self._host.now() - after_s < WORD_LASTS_S:
             self._word, self._word_at = archived, after_s
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         return [
-            f"disk: {name} keeps failing ({reason}). Check or replace the disk."
+            Alarm(Code.DISK_FAULT, f"disk: {name} keeps failing ({reason}). Check or replace the disk.")
             for name, (count, reason) in self._failures.items()
             if count >= FAILURES_BEFORE_ALARM
         ]

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from beamloop.config.members import Stage
 from beamloop.errors import BeamloopError
+from beamloop.model.alarms import Alarm, Code
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import held_apart
 from beamloop.storage.log import Log
@@ -31,11 +32,14 @@ class Drain:
         self._host, self._members = log.host, log.host.membership.members
         self._left = 0  # Of a count that began after it was retired. One from before is out of date by then.
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         if self._left and self._members.known.stage(self._host.name) == Stage.RETIRED:
             return [
-                f"retired: It holds {self._left} batches that are not on two other nodes, and is handing them "
-                "over. Leave it running."
+                Alarm(
+                    Code.HANDING_OVER,
+                    f"retired: It holds {self._left} batches that are not on two other nodes, and is handing them "
+                    "over. Leave it running.",
+                )
             ]
         return []
 

@@ -5,7 +5,7 @@ from statistics import median
 
 SAMPLES = 5  # Their median counts, so that a stray frame proves nothing.
 LAGS = (
-    "counter: Frames are saved before the counter has counted them, so it lags by at least {:.2f} s more than "
+    "counter: lag: Frames are saved before the counter has counted them, so it lags by at least {:.2f} s more than "
     "`counter_lag_s` says. Raise that."
 )
 

@@ -16,6 +16,7 @@ from beamloop.control.store.etcd.peers import Peers
 from beamloop.control.store.etcd.process import EtcdProcess
 from beamloop.control.store.server import StoreServer
 from beamloop.errors import InputError
+from beamloop.model.alarms import Alarm, Code
 from beamloop.net.access import folder_of
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
@@ -86,7 +87,9 @@ def _health(database: EtcdDatabase, housekeeper: Housekeeper) -> Health:
         () if ready else (database.damage or f"This store node is not part of a quorum. {database.trouble}",)
     )
     gauges = {"keys": len(database.table.entries)} | housekeeper.gauges()
-    return Health(ready, database.leads, gauges, (*housekeeper.alarms(), *alarms))
+    return Health(ready, database.leads, gauges).raising(
+        *(Alarm(Code.STORE, it) for it in (*housekeeper.alarms(), *alarms))
+    )
 
 
 def _tls(cluster: Cluster) -> ssl.SSLContext:

@@ -20,6 +20,7 @@ from typing import Any
 
 import numpy as np
 
+from beamloop.model.alarms import Alarm, Code
 from beamloop.model.records import Table
 from beamloop.science.compile.jit import kernel
 from beamloop.science.reduction.peaks.background import MOST_DRIFT, sample_conversion
@@ -178,15 +179,21 @@ class PedestalTracker:
         """Load the kernel. It learns nothing."""
         LowestLevels(0).add(image, self._converter.conversion(image.dtype), math.nan)
 
-    def alarms(self) -> list[str]:
+    def alarms(self) -> list[Alarm]:
         if (correction := self.correction) is None:
             return [
-                "pedestal: that of a part of a module has drifted apart from the rest, and cannot be corrected. "
-                "Stored pixels keep the drift, and weak hits may be missed. Take new dark frames."
+                Alarm(
+                    Code.PEDESTAL,
+                    "pedestal: that of a part of a module has drifted apart from the rest, and cannot be corrected. "
+                    "Stored pixels keep the drift, and weak hits may be missed. Take new dark frames.",
+                )
             ] * self._sees_drift
         return [
-            f"pedestal: that of {correction.drifted_pixels:,} pixels has drifted apart from the rest of their modules. "
-            "The search for peaks allows for that, but stored pixels keep it. Take new dark frames."
+            Alarm(
+                Code.PEDESTAL,
+                f"pedestal: that of {correction.drifted_pixels:,} pixels has drifted apart from the rest of their "
+                "modules. The search for peaks allows for that, but stored pixels keep it. Take new dark frames.",
+            )
         ]
 
     def learn(self, images: Any, rows: Table, rate_hz: float | None) -> None:
