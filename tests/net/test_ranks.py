@@ -1,11 +1,10 @@
 """Who may ask a node what: by the files that its machine was given or, without credentials, by its user."""
 
-import asyncio
 import os
 import pkgutil
 import shutil
 import socket
-from contextlib import closing, suppress
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -22,12 +21,10 @@ from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Command
 from beamloop.net.calls import Caller, Done, Router
-from beamloop.net.experiment import Badge
 from beamloop.net.real import RealHost
 from beamloop.net.tokens import add_lane_secret
 from beamloop.net.trust import local_user
 from beamloop.net.trust.credentials import Credentials, make_credentials
-from beamloop.net.trust.handshake import admit
 from beamloop.net.trust.ranks import Trust, least_rank
 from beamloop.net.wire import _TYPES
 from beamloop.refine.protocol import OfferSlots
@@ -148,26 +145,6 @@ def test_without_credentials_nobody_unknown_is_admitted(monkeypatch):
     monkeypatch.setattr(local_user, "_user_of", lambda *_: None)
     monkeypatch.setattr(local_user, "kernel_tells_users", lambda: False)
     assert uvloop.run(answered(RealHost("a"), RealHost("b"), next(free_addresses()))) == 0
-
-
-@pytest.mark.xfail(strict=True, reason="Only connections across the link use TLS.")
-def test_a_connection_within_a_site_is_encrypted(tmp_path):
-    credentials, transports = make_credentials(tmp_path), []
-
-    async def listen(listener):
-        with (await asyncio.get_running_loop().sock_accept(listener))[0] as sock:
-            transports.append((await admit(sock, credentials, Trust.HUTCH, Badge("", "")))[0])
-
-    async def dial(listener):
-        listening = asyncio.create_task(listen(listener))
-        with suppress(Unreachable):
-            (await RealHost("a", None, credentials).connect("{}:{}".format(*listener.getsockname()))).close()
-        await listening
-
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        listener.setblocking(False)
-        uvloop.run(dial(listener))
-    assert transports[0].tls
 
 
 @needs_users

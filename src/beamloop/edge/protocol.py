@@ -14,8 +14,9 @@ import numpy.typing as npt
 from beamloop.config.members import MemberList
 from beamloop.model.ring_height import RingHeight
 from beamloop.model.setups import Setup, Veto
+from beamloop.net.seal import Span
 from beamloop.net.trust.ranks import Trust
-from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
+from beamloop.net.wire import Buffer, Message, SelfChecking, WithPixels, checksum_of
 from beamloop.science.energies import KnobEnergies
 
 HEARTBEAT_S = 0.25
@@ -54,7 +55,7 @@ class Departure(msgspec.Struct, frozen=True, array_like=True):
     spare: bool = False  # The lane prefers another node, which had no credit for it.
 
 
-class FrameBlock(Message, frozen=True, omit_defaults=True):
+class FrameBlock(WithPixels, frozen=True, omit_defaults=True):
     """The payload is the pixels of each frame, little-endian and row by row, then each frame's `FRAME_INFO`."""
 
     ticket: int  # The sender's name for this block, which comes back in the answer.
@@ -79,6 +80,9 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     departure: Departure | None = None
     values: bytes = b""  # The frames' own: see `model.values`.
 
+    def pixel_spans(self, parts: list[memoryview]) -> list[Span]:
+        return [(0, sum(map(len, parts[:-1])))]
+
 
 class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
     """Its checksum is taken before it is sent. So the lane can first make sure that the pixels were read in time."""
@@ -96,7 +100,7 @@ class DamagedOnTheWay(Message, frozen=True):
     """From a lane: a block that the node has called `changed` was not settled, so its buffer was not used again."""
 
 
-class RecordBlock(Message, frozen=True, omit_defaults=True):
+class RecordBlock(WithPixels, frozen=True, omit_defaults=True):
     """Frames that the lane has reduced. The payload is their rows, then their peaks, then their stored pixels."""
 
     ticket: int
@@ -113,6 +117,9 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     under_way: bool = False  # The node that hands it back has begun to save it, and will answer for it.
     departure: Departure | None = None
     values: bytes = b""
+
+    def pixel_spans(self, parts: list[memoryview]) -> list[Span]:
+        return [(len(parts[0]), sum(map(len, parts)))] if parts else []
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):

@@ -27,6 +27,7 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, EarlierFolders, Handler
 from beamloop.net.scheduling import thread_times_s
+from beamloop.net.seal import Seal
 from beamloop.net.transport.bulk import BulkConnection
 from beamloop.net.transport.channel import Channel, open_tls
 from beamloop.net.transport.pacing import Pace, Pacer
@@ -40,7 +41,7 @@ from beamloop.net.transport.sockets import (
 )
 from beamloop.net.transport.stream import StreamConnection
 from beamloop.net.trust import handshake
-from beamloop.net.trust.credentials import Credentials
+from beamloop.net.trust.credentials import Credentials, fingerprint_of, pinning_tls
 from beamloop.net.trust.ranks import Restricted, Trust
 
 log = logging.getLogger(__name__)
@@ -53,7 +54,7 @@ _COMPLAIN_EVERY_S = 10.0
 
 
 class RealHost:
-    """Without credentials it listens on loopback only. Connections to the `far` addresses use TLS."""
+    """Without credentials it listens on loopback only. Pixels are encrypted only to the `far` addresses."""
 
     def __init__(
         self,
@@ -146,18 +147,24 @@ class RealHost:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
                     experiment_folder = self.folder and self.folder.parent
-                    badge = await handshake.introduce(
-                        sock, self.credentials, address, transport, self.membership.badge, experiment_folder
+                    met = await handshake.introduce(
+                        sock,
+                        self.credentials,
+                        address,
+                        transport,
+                        self.membership.badge,
+                        experiment_folder,
+                        for_pixels=threaded or bulk,
                     )
-                    self.membership.meet(address, badge, self.now())
+                    self.membership.meet(address, met.badge, self.now())
                     if bulk:
-                        return await self._open_bulk(address, sock, tls, listening=False)
+                        return await self._open_bulk(address, sock, tls, met.seal, listening=False)
                     stream = (
-                        sending.SendingConnection(address, sock) if sending else StreamConnection(address)
+                        sending.SendingConnection(address, sock, met.seal)
+                        if sending
+                        else StreamConnection(address, seal=met.seal)
                     )
-                    await loop.create_connection(
-                        lambda: stream, sock=sock.dup(), ssl=tls, server_hostname="" if tls else None
-                    )
+                    await _start_dialled(stream, sock, tls, met)
                     return cast(Connection, stream)
         except OSError as error:
             self._complain(address, error)
@@ -222,28 +229,36 @@ class RealHost:
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)
         least = None if digest is None else Trust.LANE
-        transport, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
-        self.membership.meet(peer, badge, self.now())
+        met = await handshake.admit(sock, self.credentials, least, self.membership.badge)
+        self.membership.meet(peer, met.badge, self.now())
         if digest is not None:
-            return BulkConnection(peer, Channel(sock.dup()), digest)
-        tls = self.credentials.listening_tls if self.credentials and transport.tls else None
+            return BulkConnection(peer, Channel(sock.dup()), digest, seal=met.seal)
+        tls = self.credentials.listening_tls if self.credentials and met.transport.tls else None
         connection: Connection
-        if transport.bulk:
+        if met.transport.bulk:
             await self._load_loops()
-            connection = await self._open_bulk(peer, sock, tls, listening=True)
+            connection = await self._open_bulk(peer, sock, tls, met.seal, listening=True)
         else:
-            connection = stream = StreamConnection(peer)
+            if self.credentials and met.seal and met.fingerprint:
+                tls, met.seal.has_tls = tls or self.credentials.one_sided_tls, True
+            connection = stream = StreamConnection(peer, seal=met.seal)
             await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, sock.dup(), ssl=tls)
-        return connection if rank == Trust.HUTCH else Restricted(connection, rank)
+        return connection if met.rank == Trust.HUTCH else Restricted(connection, met.rank)
 
     async def _open_bulk(
-        self, peer: str, sock: socket.socket, tls: ssl.SSLContext | None, *, listening: bool
+        self,
+        peer: str,
+        sock: socket.socket,
+        tls: ssl.SSLContext | None,
+        seal: Seal | None,
+        *,
+        listening: bool,
     ) -> BulkConnection:
         """Pixels that a listener sends were pulled by the archive, and those that are sent within a site are copies."""
         channel = await open_tls(sock.dup(), tls, listening=listening) if tls else Channel(sock.dup())
         is_paced = listening or peer not in self._far
         pacer = Pacer(channel.socket, self._paces_of_copies, of_pulls=listening) if is_paced else None
-        return BulkConnection(peer, channel, pacer=pacer)
+        return BulkConnection(peer, channel, pacer=pacer, seal=seal)
 
     async def _load_loops(self) -> None:
         if not compiled.loops:
@@ -256,6 +271,22 @@ class RealHost:
         if refused and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
             self._complained_at = self.now()
             log.warning("turned away %s: %s", peer, error)
+
+
+async def _start_dialled(
+    stream: StreamConnection, sock: socket.socket, tls: ssl.SSLContext | None, met: handshake.Peer
+) -> None:
+    tls = tls or (pinning_tls() if met.fingerprint else None)
+    transport, _ = await asyncio.get_running_loop().create_connection(
+        lambda: stream, sock=sock.dup(), ssl=tls, server_hostname="" if tls else None
+    )
+    if met.seal and met.fingerprint:
+        if (session := transport.get_extra_info("ssl_object")) is None:
+            raise Unreachable("it closed the connection")
+        if fingerprint_of(session.getpeercert(binary_form=True) or b"") != met.fingerprint:
+            transport.abort()
+            raise handshake.Stranger("TLS ends at somebody else than the one who proved the secret")
+        met.seal.has_tls = True
 
 
 def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -13,6 +13,7 @@ import xxhash
 
 from beamloop.errors import Corrupt
 from beamloop.net import compiled
+from beamloop.net.seal import Seal, Span
 from beamloop.net.steps import Steps, in_steps
 
 VERSION = (
@@ -49,6 +50,14 @@ class Message(msgspec.Struct, frozen=True):
             raise TypeError(f"{known.__module__} and {cls.__module__} both define message {cls.__name__}")
 
 
+class WithPixels(Message, frozen=True):
+    """The packet's MAC leaves out its pixels."""
+
+    def pixel_spans(self, parts: list[memoryview]) -> list[Span]:
+        """Where they lie in the payload that is about to be sent, in order."""
+        raise NotImplementedError
+
+
 class SelfChecking(Message, frozen=True):
     """Its payload carries checksums from where it was made. So the sender takes none, and the receiver checks those."""
 
@@ -83,17 +92,27 @@ def split(pieces: list[memoryview], size_bytes: int) -> tuple[list[memoryview], 
     return pieces, []
 
 
-def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[memoryview]:
+def encode(
+    message: Message, payload: tuple[Buffer, ...], call: int, seal: Seal | None = None
+) -> list[memoryview]:
     """The pieces to write, in order. The payload is not copied."""
     body = msgspec.msgpack.encode((type(message).__name__, message))
     parts = list(map(as_bytes, payload))
     payload_bytes = sum(map(len, parts))
-    if len(body) > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+    spans = []
+    if seal and seal.has_tls:
+        spans = [(0, payload_bytes)]
+    elif seal and isinstance(message, WithPixels):
+        spans = message.pixel_spans(parts)
+    body_bytes = len(body) + (seal.size_bytes(spans) if seal else 0)
+    if body_bytes > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise ValueError(
             f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes"
         )
     version = SELF_CHECKED if isinstance(message, SelfChecking) else VERSION
-    fields = _FIELDS.pack(_MAGIC, version, call, len(body), payload_bytes)
+    fields = _FIELDS.pack(_MAGIC, version, call, body_bytes, payload_bytes)
+    if seal:
+        body = seal.closed(fields, body, parts, spans)
     # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
     body += bytes(-len(body) % 8)
     checksum = checksum_of([fields + body, *(parts if version == VERSION else ())]).to_bytes(8, "big")
@@ -133,24 +152,29 @@ def bytes_after(header: Buffer) -> int:
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
 
 
-def decode(header: Buffer, rest: memoryview) -> Packet | None:
+def decode(header: Buffer, rest: memoryview, seal: Seal | None = None) -> Packet | None:
     """The payload points into `rest`. None for an unknown message outside a call, which is passed over."""
     _, version, _, body_bytes, _ = _FIELDS.unpack_from(header)
     checksum = xxhash.xxh3_64(header[:FIELD_BYTES])
     checksum.update(rest if version == VERSION else rest[: body_bytes + -body_bytes % 8])
-    packet = decode_message(header, rest, checksum.intdigest())
+    packet = decode_message(header, rest, checksum.intdigest(), seal)
     if packet and isinstance(packet.message, SelfChecking):
         packet.message.check(packet.payload)
     return packet
 
 
-def decode_message(header: Buffer, rest: memoryview, checksum: int) -> Packet | None:
+def decode_message(
+    header: Buffer, rest: memoryview, checksum: int, seal: Seal | None = None
+) -> Packet | None:
     """As `decode`, with the checksum of what has arrived. The caller must have a `SelfChecking` message `check`ed."""
     _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
     if checksum.to_bytes(8, "big") != header[FIELD_BYTES:HEADER_BYTES]:
         raise Corrupt("A packet failed its checksum.")
+    body, payload = rest[:body_bytes], rest[body_bytes + -body_bytes % 8 :]
+    if seal:
+        body = seal.opened(bytes(header[:FIELD_BYTES]), body, payload)
     try:
-        name, fields = _ENVELOPE.decode(rest[:body_bytes])
+        name, fields = _ENVELOPE.decode(body)
         message = _if_known(name, fields)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Corrupt(f"A message is malformed: {error}") from None
@@ -158,7 +182,7 @@ def decode_message(header: Buffer, rest: memoryview, checksum: int) -> Packet | 
         return Packet(UnknownMessage(name[:100]), call=call) if call else None
     if version == SELF_CHECKED and not isinstance(message, SelfChecking):
         raise Corrupt(f"The payload of {name} came without a checksum.")
-    return Packet(message, rest[body_bytes + -body_bytes % 8 :], call)
+    return Packet(message, payload, call)
 
 
 def _if_known(name: str, fields: msgspec.Raw) -> Message | None:

@@ -5,6 +5,7 @@ never says that a batch does not exist, because a disk that was rolled back look
 """
 
 import math
+from contextlib import suppress
 from typing import Annotated
 
 import msgspec
@@ -14,10 +15,11 @@ from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Done
+from beamloop.net.seal import Span
 from beamloop.net.steps import Steps, in_steps
 from beamloop.net.trust.ranks import Trust
-from beamloop.net.wire import MAX_PAYLOAD_BYTES, Message, SelfChecking, checksums_of
-from beamloop.storage.batch import Batch, parse_all
+from beamloop.net.wire import MAX_PAYLOAD_BYTES, Message, SelfChecking, WithPixels, checksums_of
+from beamloop.storage.batch import Batch, Header, parse_all
 from beamloop.storage.batchset import BatchSet
 
 HEARTBEAT_S = 0.1
@@ -25,11 +27,28 @@ LONGEST_PAUSE_S = 1800
 MAX_BATCHES_A_FETCH = 256
 
 
-class _WithBatches(SelfChecking, frozen=True):
+def pixel_spans_of(parts: list[memoryview]) -> list[Span]:
+    """Of the batches of frames in these parts. No part ends within a batch's header."""
+    spans, start, part_start = [], 0, 0
+    with suppress(Corrupt):  # The receiver finds that too.
+        for part in parts:
+            while start < part_start + len(part):
+                header = Header.unpack(part[start - part_start :])
+                if header.trimmable_bytes:
+                    spans.append((start + header.table_end, start + header.size_bytes))
+                start += header.size_bytes
+            part_start += len(part)
+    return spans
+
+
+class _WithBatches(WithPixels, SelfChecking, frozen=True):
     least_rank = Trust.CENTRE
 
     def batches(self, payload: memoryview) -> list[Batch]:
         return list(parse_all(payload))
+
+    def pixel_spans(self, parts: list[memoryview]) -> list[Span]:
+        return pixel_spans_of(parts)
 
     @in_steps
     def check(self, payload: memoryview) -> Steps[None]:
@@ -57,6 +76,9 @@ class CopyBatches(_WithBatches, frozen=True):
         None  # Any node of another name refuses them. A copy that is to count as a second one has it.
     )
     compressed: bool = False  # The payload is one zstd frame. Only for a node that `expands`.
+
+    def pixel_spans(self, parts: list[memoryview]) -> list[Span]:
+        return [] if self.compressed else pixel_spans_of(parts)
 
     def batches(self, payload: memoryview) -> list[Batch]:
         if not self.compressed:

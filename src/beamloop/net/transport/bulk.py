@@ -21,6 +21,7 @@ from beamloop.net import compiled, steps, wire
 from beamloop.net.compiled.workers import Call, Worker
 from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Digest
+from beamloop.net.seal import Seal
 from beamloop.net.transport.channel import Channel
 from beamloop.net.transport.inbox import Inbox
 from beamloop.net.transport.pacing import Pacer
@@ -43,7 +44,12 @@ class BulkConnection:
     """It takes over the channel. Its state belongs to the event loop. `Host.listen` explains `digest`."""
 
     def __init__(
-        self, peer: str, channel: Channel, digest: Digest | None = None, pacer: Pacer | None = None
+        self,
+        peer: str,
+        channel: Channel,
+        digest: Digest | None = None,
+        pacer: Pacer | None = None,
+        seal: Seal | None = None,
     ) -> None:
         self._loops: Any = compiled.loops
         self._loop, self._peer, self._channel, self._digest = (
@@ -52,7 +58,7 @@ class BulkConnection:
             channel,
             digest,
         )
-        self._inbox, self._sent, self._pacer = Inbox(), asyncio.Event(), pacer
+        self._inbox, self._sent, self._pacer, self._seal = Inbox(), asyncio.Event(), pacer, seal
         self._queued: list[memoryview] = []
         self._unsent_bytes = 0
         self._given: deque[tuple[float, int]] = deque(
@@ -93,7 +99,7 @@ class BulkConnection:
             self._fail(f"{self._peer} has stopped reading.")
         if self._inbox.ended:
             return
-        pieces = wire.encode(message, payload, call)
+        pieces = wire.encode(message, payload, call, self._seal)
         self._given.append((time.monotonic(), size_bytes := sum(map(len, pieces))))
         if self._pacer:
             self._pacer.note_sent()
@@ -207,7 +213,7 @@ class BulkConnection:
     def _check(self, read: Any) -> steps.Steps[wire.Packet | None]:
         rest = read.rest(wire.bytes_after(read.header), read_only=self._digest is not None)
         self._reads_ahead = min(_READ_AHEAD_BYTES // (len(rest) + 1) + 1, _READ_AHEAD_PACKETS)
-        if (packet := wire.decode_message(read.header, rest, read.checksum)) is None:
+        if (packet := wire.decode_message(read.header, rest, read.checksum, self._seal)) is None:
             return None
         if isinstance(packet.message, wire.SelfChecking):
             yield from steps.of(packet.message.check, packet.payload)

@@ -10,6 +10,7 @@ import numpy as np
 from beamloop.errors import Corrupt
 from beamloop.net import wire
 from beamloop.net.corruption import note_corruption
+from beamloop.net.seal import Seal
 from beamloop.net.transport.inbox import Inbox
 
 log = logging.getLogger(__name__)
@@ -22,8 +23,13 @@ _LINGER_S = 5.0
 
 
 class StreamConnection(asyncio.BufferedProtocol):
-    def __init__(self, peer: str, on_corruption: Callable[[Corrupt], object] = note_corruption) -> None:
-        self._peer, self._on_corruption = peer, on_corruption
+    def __init__(
+        self,
+        peer: str,
+        on_corruption: Callable[[Corrupt], object] = note_corruption,
+        seal: Seal | None = None,
+    ) -> None:
+        self._peer, self._on_corruption, self._seal = peer, on_corruption, seal
         self._inbox = Inbox()
         self._writable = asyncio.Event()
         self._writable.set()
@@ -41,7 +47,7 @@ class StreamConnection(asyncio.BufferedProtocol):
         if self._transport.get_write_buffer_size() > wire.MAX_UNSENT_BYTES:
             self._fail(f"{self._peer} has stopped reading.")
             return
-        self._transport.writelines(wire.encode(message, payload, call))
+        self._transport.writelines(wire.encode(message, payload, call, self._seal))
 
     async def drain(self) -> None:
         await self._writable.wait()
@@ -105,7 +111,7 @@ class StreamConnection(asyncio.BufferedProtocol):
         self._filled += nbytes
         if self._filled == len(rest):
             self._rest = None
-            if packet := wire.decode(self._header, rest):
+            if packet := wire.decode(self._header, rest, self._seal):
                 self._inbox.put(packet)
 
     def _full(self) -> bool:

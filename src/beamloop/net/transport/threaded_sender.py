@@ -15,6 +15,7 @@ from collections import deque
 from contextlib import closing, suppress
 
 from beamloop.net import wire
+from beamloop.net.seal import Seal
 from beamloop.net.transport import pumps
 from beamloop.net.transport.sockets import AT_ONCE_BYTES, FRAME_BUFFER_BYTES, send_at_once
 from beamloop.net.transport.stream import StreamConnection
@@ -30,8 +31,8 @@ _LINGER_S = 1.0
 
 
 class SendingConnection(StreamConnection):
-    def __init__(self, peer: str, sock: socket.socket) -> None:
-        super().__init__(peer)
+    def __init__(self, peer: str, sock: socket.socket, seal: Seal | None = None) -> None:
+        super().__init__(peer, seal=seal)
         self._socket, self._closing = sock.dup(), threading.Lock()
         self._loop = asyncio.get_running_loop()
         self._outbox: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
@@ -45,7 +46,7 @@ class SendingConnection(StreamConnection):
         if self._unsent_bytes > wire.MAX_UNSENT_BYTES:
             self.close()
         if not self._inbox.ended:
-            pieces = wire.encode(message, payload, call)
+            pieces = wire.encode(message, payload, call, self._seal)
             if not self._unsent_bytes and sum(map(len, pieces)) <= AT_ONCE_BYTES:
                 # What is left goes to the thread, which also finds out about a broken connection.
                 with self._closing:

@@ -1,6 +1,7 @@
 """A cluster's secrets: one folder, made once. Each machine gets the files of its rank and of those below."""
 
 import datetime
+import hashlib
 import hmac
 import ipaddress
 import os
@@ -8,7 +9,7 @@ import secrets
 import ssl
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 
 from beamloop.config.cluster import DEFAULT_DATA
@@ -89,6 +90,25 @@ class Credentials:
     def listening_tls(self) -> ssl.SSLContext:
         return self._mutual_tls(ssl.PROTOCOL_TLS_SERVER)
 
+    @cached_property
+    def fingerprint(self) -> bytes:
+        """Of the certificate that this machine shows. Empty if it was given none, or no key for it."""
+        try:
+            _ = self.one_sided_tls
+            text = self.certificate.read_text()
+            first = text[text.index(ssl.PEM_HEADER) : text.index(ssl.PEM_FOOTER)] + ssl.PEM_FOOTER
+            return fingerprint_of(ssl.PEM_cert_to_DER_cert(first))
+        except (OSError, ValueError):
+            return b""
+
+    @cached_property
+    def one_sided_tls(self) -> ssl.SSLContext:
+        """For a listener whose dialler is known by its MACs, and may have no certificate. Raises `OSError`."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.minimum_version, context.num_tickets = ssl.TLSVersion.TLSv1_3, 0
+        context.load_cert_chain(self.certificate, self.key)
+        return context
+
     def _mutual_tls(self, side: int) -> ssl.SSLContext:
         context = ssl.SSLContext(side)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -114,6 +134,19 @@ class Credentials:
 
 
 _REMEDY = "Copy the credentials folder from the machine where `beamloop init` made it."
+
+
+def fingerprint_of(certificate: bytes) -> bytes:
+    return hashlib.sha256(certificate).digest()
+
+
+@cache
+def pinning_tls() -> ssl.SSLContext:
+    """For a dialler that has been told its listener's fingerprint, and must compare that before it sends anything."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version, context.check_hostname = ssl.TLSVersion.TLSv1_3, False
+    context.verify_mode = ssl.CERT_NONE
+    return context
 
 
 def files_for(rank: Trust) -> list[str]:

@@ -3,7 +3,9 @@
 Nothing else is read from a peer before its proof. The proofs cover the dialler's request for TLS, so it cannot be
 stripped on the way. A cluster without credentials has no secret, and admits only its own user.
 
-Then the dialler, and after it the listener, shows its badge, which says what experiment it belongs to.
+Then the dialler, and after it the listener, shows its badge, which says what experiment it belongs to. Beside it
+are its terms: that it seals its packets, and whether TLS follows. The listener then names its certificate, so TLS ends
+at the one who proved the secret. Releases up to 0.7 state no terms, and nobody without the secret can pass for one.
 """
 
 import asyncio
@@ -15,9 +17,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import asdict
 
 from beamloop.errors import Unreachable
 from beamloop.net.experiment import Badge
+from beamloop.net.seal import Seal
 from beamloop.net.trust.credentials import Credentials
 from beamloop.net.trust.local_user import is_held, is_own_user, owns_folder
 from beamloop.net.trust.ranks import Trust
@@ -26,6 +30,22 @@ from beamloop.net.trust.ranks import Trust
 class Transport(NamedTuple):
     tls: bool
     bulk: bool = False  # It will carry pixels.
+
+
+class _Terms(msgspec.Struct, frozen=True):
+    seals: bool = False
+    wants_tls: bool = False  # From the dialler, though its greeting may not ask for it.
+    fingerprint: bytes = b""  # From the listener, if it agrees.
+
+
+class Peer(NamedTuple):
+    """What the first bytes have settled."""
+
+    transport: Transport  # As the greeting named it. Its TLS takes a certificate from each end.
+    rank: Trust
+    badge: Badge
+    seal: Seal | None
+    fingerprint: bytes  # If there is one, TLS follows in any case, and this is the listener's certificate.
 
 
 _TRANSPORTS = {
@@ -55,8 +75,10 @@ async def introduce(
     transport: Transport,
     badge: Badge,
     experiment_folder: Path | None = None,
-) -> Badge:
-    """Returns the listener's badge. Root may work on the cluster of the user who owns the `experiment_folder`."""
+    *,
+    for_pixels: bool = False,
+) -> Peer:
+    """Root may work on the cluster of the user who owns the `experiment_folder`."""
     loop = asyncio.get_running_loop()
     rank = credentials.rank_towards(address) if credentials else Trust.HUTCH
     secret = credentials.secrets[rank] if credentials else b""
@@ -67,29 +89,42 @@ async def introduce(
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
     if credentials is None:
         _require_own_user(sock, experiment_folder if os.geteuid() == 0 else None)
-    await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + _shown(badge, secret, b"dialler", said))
-    return await _read_badge(sock, secret, b"listener", said)
+    shown = _shown(badge, _Terms(bool(secret), not for_pixels), secret, b"dialler", said)
+    await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + shown)
+    theirs, terms = await _read_badge(sock, secret, b"listener", said)
+    seal = Seal(*_keys(secret, said)) if terms.seals else None
+    return Peer(transport, rank, theirs, seal, terms.fingerprint)
 
 
 async def admit(
     sock: socket.socket, credentials: Credentials | None, least: Trust | None, badge: Badge
-) -> tuple[Transport, Trust, Badge]:
-    """Returns what follows, and the peer's rank and badge. Without `least`, the port takes any secret."""
+) -> Peer:
+    """Without `least`, the port takes any secret. One that asks for the lanes' is for frames, and has no TLS."""
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
     if credentials is None:
         _require_own_user(sock)
-    _, rank = asked
+    transport, rank = asked
     if (least is not None and not rank.includes(least)) or (credentials and rank not in credentials.secrets):
         raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
     secret = credentials.secrets[rank] if credentials else b""
     nonce = secrets.token_bytes(_NONCE_BYTES)
     await asyncio.get_running_loop().sock_sendall(sock, nonce + _proof(secret, b"listener", hello + nonce))
-    _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"dialler", hello + nonce))
-    theirs = await _read_badge(sock, secret, b"dialler", hello + nonce)
-    await asyncio.get_running_loop().sock_sendall(sock, _shown(badge, secret, b"listener", hello + nonce))
-    return *asked, theirs
+    _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"dialler", said := hello + nonce))
+    theirs, wanted = await _read_badge(sock, secret, b"dialler", said)
+    terms = _Terms()
+    if credentials and wanted.seals:
+        has_tls = wanted.wants_tls and least != Trust.LANE
+        terms = _Terms(True, fingerprint=credentials.fingerprint if has_tls else b"")
+    await asyncio.get_running_loop().sock_sendall(sock, _shown(badge, terms, secret, b"listener", said))
+    seal = Seal(*reversed(_keys(secret, said))) if terms.seals else None
+    return Peer(transport, rank, theirs, seal, terms.fingerprint)
+
+
+def _keys(secret: bytes, said: bytes) -> tuple[bytes, bytes]:
+    """For the dialler's packets, and for the listener's."""
+    return _proof(secret, b"key of dialler", said), _proof(secret, b"key of listener", said)
 
 
 def _require_own_user(sock: socket.socket, or_owner_of: Path | None = None) -> None:
@@ -100,19 +135,19 @@ def _require_own_user(sock: socket.socket, or_owner_of: Path | None = None) -> N
         raise Stranger("it belongs to another user, and the cluster has no credentials")
 
 
-def _shown(badge: Badge, secret: bytes, side: bytes, said: bytes) -> bytes:
-    body = msgspec.msgpack.encode(badge)
+def _shown(badge: Badge, terms: _Terms, secret: bytes, side: bytes, said: bytes) -> bytes:
+    body = msgspec.msgpack.encode(asdict(badge) | asdict(terms))
     return _BADGE + len(body).to_bytes(2, "little") + body + _proof(secret, b"badge of " + side, said + body)
 
 
-async def _read_badge(sock: socket.socket, secret: bytes, side: bytes, said: bytes) -> Badge:
+async def _read_badge(sock: socket.socket, secret: bytes, side: bytes, said: bytes) -> tuple[Badge, _Terms]:
     head = await _read(sock, len(_BADGE) + 2)
     if not head.startswith(_BADGE):
         raise Stranger("it names no experiment, so it runs a release before 0.3. Upgrade it")
     body = await _read(sock, int.from_bytes(head[len(_BADGE) :], "little"))
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"badge of " + side, said + body))
     try:
-        return msgspec.msgpack.decode(body, type=Badge)
+        return msgspec.msgpack.decode(body, type=Badge), msgspec.msgpack.decode(body, type=_Terms)
     except msgspec.DecodeError:
         raise Stranger("its badge cannot be read") from None
 
