@@ -269,7 +269,6 @@ def test_the_answer_on_saving_gives_the_minutes_of_the_fullest_disk():
     assert situation_of(nodes).saving.title == "Yes, but a disk is full in about 9 min"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only what has ended can be acknowledged.")
 def test_a_loss_that_has_been_acknowledged_asks_for_no_more_action():
     night = Night()
 
@@ -279,11 +278,23 @@ def test_a_loss_that_has_been_acknowledged_asks_for_no_more_action():
         night.watchers["a"].acknowledge(1e12)
         await asyncio.sleep(10)
         assert (await night.situation()).action.level != "critical"
+        night.world.kill("b")
+        night.world.start("b")
+        await asyncio.sleep(5)
+        now = await night.situation("b")
+        assert [(it.code, it.severity) for it in now.conditions] == [("data_lost", "info")]
+        assert (now.saving.title, now.past, now.aftermath) == ("Yes", (), None)
+        night.alarms = ("lost: 4 batches have no copy left.",)
+        await asyncio.sleep(1.1)
+        assert (await night.situation("b")).action.level == "critical"
+        night.alarms = ()  # As when the node that knows of it falls silent.
+        await asyncio.sleep(10)
+        now = await night.situation("b")
+        assert ([it.code for it in now.past], now.aftermath) == (["data_lost"], None)
 
     night.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No condition looks for too many hits.")
 def test_a_threshold_that_makes_hits_of_noise_needs_attention():
     whole = Coverage(100, 100, 1.0)
     windows = [Window(0, 0, 100, whole, whole, hits=100, hits_refined=100, indexed=0)] * 30

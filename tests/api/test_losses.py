@@ -267,7 +267,20 @@ def test_a_past_event_names_each_node_although_the_names_differ_only_in_a_number
     night.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its gaps make a new part, which has no mark.")
+def test_an_acknowledged_outage_comes_back_when_it_turns_out_to_have_cost_pixels():
+    night = Night()
+
+    async def story():
+        await lose(night, 5)
+        await asyncio.sleep(20)
+        night.watchers["a"].acknowledge(1e12)
+        night.without_pixels = 7
+        await asyncio.sleep(5)
+        assert await losses(night) == await losses(night, "b") == [Loss(500, 7)]
+
+    night.run(story)
+
+
 def test_a_loss_that_release_0_7_0_told_in_full_stays_acknowledged():
     night = Night()
 

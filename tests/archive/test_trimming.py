@@ -35,6 +35,21 @@ def test_archived_pixels_make_room_and_every_row_stays_at_the_edge():
     assert sum(name.endswith(SEGMENT_SUFFIX) for name in site.world.disks["edge0"].files) < 25
 
 
+def test_a_small_disk_is_not_said_to_fill_while_the_archive_keeps_up():
+    site, seen = Site(archives=2, disk_gib=1 / 8, hit_bytes=16_000), []
+
+    async def story():
+        await site.start()
+        await site.beam(3)
+        beam = asyncio.create_task(site.beam(20))
+        while not beam.done():
+            seen.extend((await health_of(site, site.edges[0])).alarms)
+            await asyncio.sleep(0.25)
+
+    site.world.run(story())
+    assert seen == []
+
+
 def test_nothing_is_trimmed_on_one_archive_copy_and_the_time_left_is_right():
     site = small_site()
 

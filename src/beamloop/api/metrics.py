@@ -70,10 +70,11 @@ class _Scrape:
 
 def _condition_metrics(conditions: Sequence[Condition]) -> Iterator[Metric]:
     since = {condition.code: condition.since_unix_s for condition in conditions}
+    holding = {(it.code, it.severity) for it in conditions}  # An acknowledged loss raises no alert.
     holds = GaugeMetricFamily("beamloop_condition", "1 while it holds.", labels=["code", "severity"])
     began = GaugeMetricFamily("beamloop_condition_start_time_seconds", "When it began.", labels=["code"])
     for code, kind in KINDS.items():
-        holds.add_metric([code, kind.severity], code in since)
+        holds.add_metric([code, kind.severity], (code, kind.severity) in holding)
     for code, unix_s in since.items():
         began.add_metric([code], unix_s)
     yield from (holds, began)

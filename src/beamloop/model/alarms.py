@@ -100,6 +100,7 @@ class WarningKind(StrEnum):
     SERIES = "series"
     STREAK = "streak"
     TAGS = "tags"
+    WEAK_HITS = "weak hits"
 
 
 _KINDS = {it.value: it for it in WarningKind}

@@ -17,7 +17,7 @@ MAX_SPARES_BYTES = 2 << 30
 # The room that new pixels leave for rows. It is this share of the disk, but at least those bytes or a quarter.
 ROWS_SHARE, LEAST_ROWS_BYTES = 1 / 32, 64 << 20
 NEAR_MISSES_UP_TO = 0.5  # Of the room for pixels. Beyond it, what is not yet archived may grow only by hits.
-TREND_S = 10.0
+TREND_S, ROWS_TREND_S = 10.0, 60.0
 MOST_TIME_LEFT_S = 30 * 86400.0
 
 
@@ -33,6 +33,8 @@ class Space:
         self.device = ""  # Names that file system.
         self.segment_bytes = min(MAX_SEGMENT_BYTES, (quota_bytes or 1 << 62) // 32)
         self._pinned: deque[tuple[float, float]] = deque()  # (time, bytes that trimming cannot free)
+        self._rows: deque[tuple[float, int]] = deque()  # (time, bytes that are no pixels)
+        self._archive_keeps_up = False
 
     @property
     def used_bytes(self) -> int:
@@ -103,14 +105,18 @@ class Space:
 
     @property
     def time_left_s(self) -> float:
-        """Until pixels are turned away, if what cannot be trimmed goes on growing as it has lately."""
+        """Until pixels are turned away, if what cannot be trimmed goes on growing as it has lately.
+
+        While the archive keeps up, the pixels that wait for it rise and fall, and only the rest grows.
+        """
         if len(self._pinned) < 2:
             return MOST_TIME_LEFT_S
-        (began, before), (now, pinned) = self._pinned[0], self._pinned[-1]
-        left_bytes = max(0.0, self.used_bytes + self.room_bytes - self.reserve_bytes - pinned)
-        if pinned <= before:
+        trend = self._rows if self._archive_keeps_up else self._pinned
+        (began, before), (now, after) = trend[0], trend[-1]
+        left_bytes = max(0.0, self.used_bytes + self.room_bytes - self.reserve_bytes - self._pinned[-1][1])
+        if after <= before:
             return 0.0 if self.trouble else MOST_TIME_LEFT_S
-        return min(left_bytes * (now - began) / (pinned - before), MOST_TIME_LEFT_S)
+        return min(left_bytes * (now - began) / (after - before), MOST_TIME_LEFT_S)
 
     def note_no_room(self) -> None:
         """The file system has refused a write for lack of room."""
@@ -129,7 +135,11 @@ class Space:
         """What cannot be trimmed is about to leap, and that is no growth."""
         self._pinned.clear()
 
-    def observe(self, pinned_bytes: float, now: float) -> None:
+    def observe(self, pinned_bytes: float, now: float, *, archive_keeps_up: bool) -> None:
+        self._archive_keeps_up, root = archive_keeps_up, self._catalog.root
+        self._rows.append((now, root.size_bytes - root.pixel_bytes))
+        while self._rows[0][0] < now - ROWS_TREND_S:
+            self._rows.popleft()
         self._pinned.append((now, pinned_bytes))
         # The trend starts where the growth did, so that it is right soon after the link has gone down.
         while len(self._pinned) > 2 and (

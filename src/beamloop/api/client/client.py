@@ -128,9 +128,13 @@ class Client(ShotCalls):
         return self.get("conditions", Situation)
 
     def acknowledge(self, situation: Situation) -> None:
-        """Take the past events that `situation` shows, and all earlier ones, off everybody's list."""
-        if situation.past:
-            body = msgspec.json.encode(Acknowledgement(situation.past[0].until_unix_s))
+        """Take the past events that `situation` shows, and all earlier ones, off everybody's list.
+
+        A `data_lost` that it shows becomes information.
+        """
+        times = [it.since_unix_s for it in situation.conditions if it.code == "data_lost"]
+        if times := times + [it.until_unix_s for it in situation.past]:
+            body = msgspec.json.encode(Acknowledgement(max(times)))
             decoded(self._transport.request("/api/v1/conditions/acknowledge", body), Situation)
 
     def glimpse(self) -> Glimpse:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from beamloop.api.conditions.documents import Severity
 
 OUTAGE, OUTAGE_TITLE = "outage", "Saving was at risk"
+DATA_LOST = "data_lost"
 NO_ANSWER = "No answer from"
 STEADY_S = 2.0
 
@@ -65,11 +66,12 @@ KINDS = {
         saving="Yes, but not for long",
     ),
     # It may never end, so it comes after the other critical ones, and hides none of them.
-    "data_lost": Kind(
+    DATA_LOST: Kind(
         "critical",
         "Saved data can no longer be found",
         "Both copies of some frames are out of reach. They are lost unless a disk comes back.",
-        "Do not wipe any disk. Start every node, and call the beamline's computing support.",
+        "Do not wipe any disk. Start every node, and call the beamline's computing support. If the frames are gone "
+        "for good, acknowledge that.",
         saving="Some saved frames are gone",
     ),
     "edge_down": Kind(
@@ -146,6 +148,13 @@ KINDS = {
         "The threshold or mask rejects most hits",
         f"The rejected frames do not count as hits. {_KEPT} Kept ones can be exported.",
         "Put the threshold or the mask back, as in `beamloop steer min_peaks=12`.",
+    ),
+    "false_hits": Kind(
+        "warning",
+        "Most hits do not index, and may be noise",
+        "They raise the hit rate, fill the disks and hold up the indexing of real hits.",
+        "Look at the live view. If it shows noise, raise the threshold, as in `beamloop steer min_peaks=12`.",
+        explained_by=("geometry", "no_cell"),
     ),
     "no_hits": Kind(
         "warning",

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER
+from beamloop.api.conditions.catalogue import DATA_LOST, KINDS, NO_ANSWER
 from beamloop.api.conditions.meanings import OF_ALARM, condition_of
 from beamloop.api.documents import NodeReport
 from beamloop.model.alarms import Alarm, Code, WarningKind, kind_of
@@ -34,6 +34,14 @@ class Look(NamedTuple):
     @property
     def is_fresh(self) -> bool:
         return self.result is not None and not self.result.edge.stale
+
+    @property
+    def losses(self) -> frozenset[str]:
+        """What the nodes and the result say of saved data that are gone."""
+        said = [it for node in self.nodes for it in node.coded_alarms if it.code == Code.DATA_LOST]
+        return frozenset(
+            [*map(str, said), *(it for code, it in _of_result(self.result) if code == DATA_LOST)]
+        )
 
     @property
     def is_saving(self) -> bool:
@@ -147,6 +155,10 @@ def _of_beam_and_jet(windows: Sequence[Window], result: Result) -> Iterator[Caus
     frames = sum(it.edge.included for it in lately)
     if len(lately) == NO_HITS_WINDOWS and frames >= NO_HITS_FRAMES and not any(it.hits for it in lately):
         yield "no_hits", ""
+    hits, answered = sum(it.hits for it in lately), sum(it.hits_refined for it in lately)
+    indexed = sum(it.indexed for it in lately)
+    if hits > 0.9 * frames and answered >= NO_HITS_FRAMES and indexed < 0.02 * answered:
+        yield "false_hits", "Nearly every frame is a hit, and hardly any is indexed."
 
 
 def _of_result(result: Result | None) -> Iterator[Cause]:

@@ -65,6 +65,9 @@ class Situation(Snapshot, frozen=True):
 
 
 class Acknowledgement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Takes the events that had ended by this time off the list. They stay in the logbook."""
+    """Takes the events that had ended by this time off the list. They stay in the logbook.
+
+    A `data_lost` that had begun by then becomes information, until its loss changes.
+    """
 
     until_unix_s: float

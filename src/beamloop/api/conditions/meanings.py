@@ -79,6 +79,7 @@ OF_WARNING = {
     WarningKind.SERIES: "frames_missing",
     WarningKind.STREAK: "stray_spots",
     WarningKind.TAGS: "remark",
+    WarningKind.WEAK_HITS: "false_hits",
 }
 
 

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.api.conditions.catalogue import OUTAGE
-from beamloop.api.conditions.documents import Event, Span
+from beamloop.api.conditions.documents import Event, Loss, Span
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
 
@@ -26,10 +26,10 @@ RETRY_S = 1.0
 NOTICED_APART_S = 5.0  # Two processes notice one beginning within so long of each other.
 
 ONGOING_PREFIX = PREFIX + "ongoing/"  # Followed by the process's name.
-_SEEN_PREFIX = (
-    PREFIX + "seen/"
-)  # Followed by an acknowledged event's key. It holds the lost frames that were told.
+_SEEN_PREFIX = PREFIX + "seen/"  # Followed by an acknowledged event's key. It holds the loss that was told.
+_KNOWN_LOSSES_KEY = PREFIX + "known-losses"
 _ACKNOWLEDGED_UNTIL_KEY = PREFIX + "acknowledged"  # Release 0.7.0 kept one time for all.
+_NO_LOSS = Loss(0, 0)
 
 
 class Joined(NamedTuple):
@@ -121,7 +121,8 @@ class Past:
         self._unwritten: dict[str, bytes | None] = {}
         self._ongoing = b"[]"
         self._wake = asyncio.Event()
-        self._seen: dict[str, int] = {}  # By the key of an event.
+        self._seen: dict[str, Loss] = {}  # By the key of an event.
+        self.known_losses = frozenset[str]()  # What was said of lost data when somebody acknowledged that.
         self.inherited: list[Event] | None = None  # What was going on when this process last ran, once read.
 
     @property
@@ -152,8 +153,11 @@ class Past:
                 self._put(key, event)
 
     def is_acknowledged(self, it: Joined) -> bool:
-        """An outage comes back if it turns out to have cost more than was told."""
-        return bool(it.keys) and all(self._seen.get(key, -1) >= _lost_frames(it) for key in it.keys)
+        """An outage comes back only if it turns out to have cost more than was told, whatever parts it gains."""
+        told = [self._seen[key] for key in it.keys if key in self._seen]
+        if it.event.code == OUTAGE:
+            return any(_covers(loss, it.event.loss or _NO_LOSS) for loss in told)
+        return len(told) == len(it.keys)
 
     def has_seen_end(self, ongoing: Event) -> bool:
         """Whether some process has watched it to its end. An outage without details is known only by its gaps."""
@@ -174,8 +178,12 @@ class Past:
         for it in self.joined:
             if it.event.until_unix_s <= until_unix_s and not self.is_acknowledged(it):
                 for key in it.keys:
-                    self._seen[key] = _lost_frames(it)
-                    self._write(_SEEN_PREFIX + key, b"%d" % self._seen[key])
+                    self._seen[key] = it.event.loss or _NO_LOSS
+                    self._write(_SEEN_PREFIX + key, msgspec.json.encode(self._seen[key]))
+
+    def acknowledge_losses(self, sentences: frozenset[str]) -> None:
+        self.known_losses = sentences
+        self._write(_KNOWN_LOSSES_KEY, msgspec.json.encode(sorted(sentences)))
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
@@ -216,9 +224,11 @@ class Past:
     def _take(self, key: str, value: bytes | None) -> None:
         if key.startswith(_SEEN_PREFIX):
             if value:
-                self._seen[key.removeprefix(_SEEN_PREFIX)] = int(value)
+                self._seen[key.removeprefix(_SEEN_PREFIX)] = msgspec.json.decode(value, type=Loss)
             else:
                 self._seen.pop(key.removeprefix(_SEEN_PREFIX), None)
+        elif key == _KNOWN_LOSSES_KEY and key not in self._unwritten:
+            self.known_losses = msgspec.json.decode(value or b"[]", type=frozenset[str])
         elif key.startswith(EVENT_PREFIX) and key not in self._unwritten:
             self._joined = None
             if value:
@@ -227,5 +237,9 @@ class Past:
                 self._events.pop(key, None)
 
 
-def _lost_frames(it: Joined) -> int:
-    return it.event.loss.frames if it.event.loss else 0
+def _covers(told: Loss, loss: Loss) -> bool:
+    return (
+        told.frames >= loss.frames
+        and told.hits_without_pixels >= loss.hits_without_pixels
+        and told.uncounted >= loss.uncounted
+    )

@@ -28,7 +28,8 @@ def add_condition_routes(routes: Routes, watcher: Watcher) -> None:
 
     @routes.post("/conditions/acknowledge", Acknowledgement, {200: Situation})
     async def acknowledge(request: Request) -> Response:
-        """Take the events that had ended by a time off the list. What is still wrong stays on it."""
+        """Take the events that had ended by a time off the list. What is still wrong stays on it, but a
+        `data_lost` becomes information."""
         asked = await decoded_body(request, Acknowledgement, "request", '{"until_unix_s": 1700000000}')
         watcher.acknowledge(asked.until_unix_s)
         log.info("%s acknowledged the past events.", request.client.host if request.client else "Somebody")

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from beamloop.api.conditions.catalogue import KINDS, OUTAGE, OUTAGE_TITLE
+from beamloop.api.conditions.catalogue import DATA_LOST, KINDS, OUTAGE, OUTAGE_TITLE
 from beamloop.api.conditions.documents import Condition, Event, Place, Span
 
 _ORDER = {code: place for place, code in enumerate(KINDS)}
@@ -86,7 +86,8 @@ class Tracker:
         return ended
 
     def _follow_outage(self, unix_s: float, ended: list[Event], start: Place | None) -> list[Event]:
-        risks = [it for it in self.conditions if KINDS[it.code].saving]
+        # An outage is about new frames. Saved ones may stay lost for ever, and no count of missing frames has them.
+        risks = [it for it in self.conditions if KINDS[it.code].saving and it.code != DATA_LOST]
         outage = self.outage
         if risks:
             since_unix_s = outage.since_unix_s if outage else min(it.since_unix_s for it in risks)

@@ -14,10 +14,10 @@ from typing import NamedTuple, NoReturn
 from msgspec.structs import replace
 
 from beamloop.api.conditions.answers import action_answer, aftermath_of, saving_answer
-from beamloop.api.conditions.catalogue import KINDS
+from beamloop.api.conditions.catalogue import DATA_LOST, KINDS
 from beamloop.api.conditions.causes import Look, causes_in
 from beamloop.api.conditions.counts import Totals, newest_windows
-from beamloop.api.conditions.documents import Answer, Event, Place, Situation
+from beamloop.api.conditions.documents import Condition, Event, Place, Situation
 from beamloop.api.conditions.gaps import Gaps, frontier
 from beamloop.api.conditions.losses import Losses
 from beamloop.api.conditions.past import Past
@@ -73,7 +73,8 @@ class Watcher:
         self._lost_s = (
             self._died_unix_s
         ) = -math.inf  # When frames last went missing, and a node was seen dead.
-        self._saving = Answer("warning", "Not known", "")
+        self._last_look, self._causes = Look((), None), set[str]()
+        self._losses_said = frozenset[str]()  # At the last look that had any.
         self._situation: Situation | None = None
         self._looked, self._looked_s = asyncio.Event(), -math.inf
 
@@ -90,6 +91,8 @@ class Watcher:
 
     def acknowledge(self, until_unix_s: float) -> None:
         self.past.acknowledge(until_unix_s)
+        if any(it.code == DATA_LOST and it.since_unix_s <= until_unix_s for it in self._tracker.conditions):
+            self.past.acknowledge_losses(self._losses_said)
         self._situation = None
 
     async def run(self) -> NoReturn:
@@ -149,6 +152,8 @@ class Watcher:
             log.log(_LOG_LEVELS[condition.severity], "%s", words, extra=facts)
         for event in ended:
             log.info("Ended: %s.", event.title, extra={"condition": event.code, "state": "ended"})
+            if event.code == DATA_LOST:
+                self.past.acknowledge_losses(frozenset())
         ended = [it for it in ended if not self._is_of_the_start(it)]
         if self.past.inherited is not None and not self._has_inherited:
             self._has_inherited = True
@@ -166,7 +171,8 @@ class Watcher:
             if self._losses.follow(look.result, unix_s, is_up_to_date=is_up_to_date):
                 self._lost_s = self._host.now()
             self._version = look.result.version
-        self._saving = saving_answer(tracker.conditions, causes, look)
+        self._last_look, self._causes = look, set(causes)
+        self._losses_said = look.losses or self._losses_said
         self.nodes, self._situation = look.nodes, None
         self._looked_s = self._host.now()
         self._looked.set()
@@ -180,18 +186,27 @@ class Watcher:
         return event.since_unix_s < began_s and event.until_unix_s < began_s + STARTING_S and not is_inherited
 
     def _summed_up(self) -> Situation:
-        conditions = self._tracker.conditions
+        conditions, causes = self._tracker.conditions, self._causes
+        lost = [it for it in conditions if it.code == DATA_LOST]
+        urgent = conditions
+        if self._losses_said <= self.past.known_losses:
+            urgent, causes = tuple(it for it in conditions if it not in lost), causes - {DATA_LOST}
+            conditions = *urgent, *map(_acknowledged, lost)
         past = [it.event for it in self.past.joined if not self.past.is_acknowledged(it)]
         past = [it for it in past if not self._tracker.goes_on(it)]
         past.sort(key=lambda it: -it.until_unix_s)
         return Situation(
-            self._saving,
+            saving_answer(urgent, causes, self._last_look),
             action_answer(conditions),
             conditions,
             tuple(past[:PAST_SHOWN]),
-            aftermath_of(past, is_at_risk=self._tracker.outage is not None),
+            aftermath_of(past, is_at_risk=bool(self._tracker.outage or lost)),
             min(self._disk_times_s, default=None),
         )
+
+
+def _acknowledged(lost: Condition) -> Condition:
+    return replace(lost, severity="info", action="Nothing. It is critical again if the loss changes.")
 
 
 def _is_kept(event: Event) -> bool:

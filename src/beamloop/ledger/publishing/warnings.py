@@ -12,6 +12,7 @@ import numpy as np
 from beamloop.ledger.counting.epoch_entries import EpochEntries
 from beamloop.ledger.publishing.near_miss_warnings import near_miss_warnings
 from beamloop.ledger.publishing.tag_results import tag_warnings
+from beamloop.ledger.publishing.weak_hit_warnings import weak_hit_warnings
 from beamloop.model.alarms import kind_of
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
@@ -54,6 +55,7 @@ def warnings_of(epoch_entries: EpochEntries, *, has_jet: bool = True) -> tuple[s
         *_on_pixels(epoch_entries),
         *epoch_entries.epoch.warnings,
         *near_miss_warnings(epoch_entries.near_misses, epoch_entries.totals["hits"]),
+        *weak_hit_warnings(epoch_entries),
         *_on_screening(epoch_entries, has_jet),
         *epoch_entries.findings.energies.warnings(epoch_entries.epoch),
         *_on_counts(epoch_entries),

@@ -26,6 +26,7 @@ from beamloop.storage.copies import WORD_LASTS_S
 from beamloop.storage.log import PROBE_NAME, Log
 from beamloop.storage.segment import Segment
 from beamloop.storage.segments.parity import PAGE_BYTES
+from beamloop.storage.upkeep.archive_lag import ArchiveLag
 from beamloop.storage.upkeep.retention import pinned_bytes, to_merge, to_trim
 
 logger = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ class Upkeep:
         self._host, self._volumes = log.host, log.volumes
         self._trim_from = 0  # A place.
         self._word, self._word_at = BatchSet(), -math.inf  # The newest from the archive.
-        self._had_word = False
+        self._had_word, self._archive_lag = False, ArchiveLag()
         self.trimmed_bytes = 0
         self._failures: dict[str, tuple[int, str]] = {}  # By chore: how many in a row, and the newest reason.
         self._retry_at, self._retry_s = 0.0, PERIOD_S  # For segments that withhold batches.
@@ -116,7 +117,9 @@ class Upkeep:
         if self._had_word != bool(archived):
             self._had_word = bool(archived)
             log.space.forget_trend()
-        log.space.observe(pinned_bytes(log.segments.root, log.whole - archived), self._host.now())
+        unarchived, now = log.whole - archived, self._host.now()
+        keeps_up = self._archive_lag.is_short(unarchived, now) and bool(archived)
+        log.space.observe(pinned_bytes(log.segments.root, unarchived), now, archive_keeps_up=keeps_up)
         if self._volumes.unreadable:
             await self._volumes.retry()
         if log.disk_error:

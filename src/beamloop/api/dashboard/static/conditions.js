@@ -29,12 +29,14 @@ function take(found) {
   showConditions();
 }
 
-byId("acknowledge").addEventListener("click", async () => {
-  const [status, answer] = await post("conditions/acknowledge", { until_unix_s: situation.past[0].until_unix_s });
+byId("acknowledge").addEventListener("click", () => acknowledge(situation.past[0].until_unix_s));
+
+async function acknowledge(until_unix_s) {
+  const [status, answer] = await post("conditions/acknowledge", { until_unix_s });
   if (status === 403) askForToken(answer.detail);
   if (status === 200) take(answer);
   else say("worse", `✕ The past events stay on the list. ${answer.detail}`);
-});
+}
 
 export function showConditions() {
   const isUnknown = worstLevel() === "unknown";
@@ -73,14 +75,18 @@ function conditionItem({ code, severity, since_unix_s, title, data, action, deta
     ...(severity === "info" ? [] : [line("The data:", data), line("What to do:", action)]),
     ...details.map((detail) => element("p", { className: "quiet" }, detail)),
   );
+  if (code === "data_lost" && severity !== "info") {
+    item.append(element("button", { type: "button", onclick: () => acknowledge(since_unix_s) }, "Acknowledge the loss"));
+  }
   item.dataset.code = code;
   return item;
 }
 
 function lossText(loss) {
   if (!loss) return " Losses are not known yet.";
-  const counted = loss.frames ? ` ${count(loss.frames)} frames were not saved.` : "";
-  if (loss.uncounted) return `${counted} It is not known ${counted ? "how many more" : "whether"} frames went by uncounted.`;
+  const pixels = loss.hits_without_pixels ? ` ${count(loss.hits_without_pixels)} hits have no pixels.` : "";
+  const counted = (loss.frames ? ` ${count(loss.frames)} frames were not saved.` : "") + pixels;
+  if (loss.uncounted) return `${counted} It is not known ${loss.frames ? "how many more" : "whether"} frames went by uncounted.`;
   return counted || " No frame was lost.";
 }
 
