@@ -1,9 +1,11 @@
 """An archive that comes back without its disks, in virtual time."""
 
 import asyncio
+from functools import partial
 
 from beamloop.archive.losses import SAMPLE_BATCHES, Losses, _sample
 from beamloop.config.cluster import Node
+from beamloop.config.members import SIGNED_FORMAT
 from beamloop.net.calls import Caller, Router
 from beamloop.net.centre_reports import AskCentre, CentreNodes, CentreReports, keep_reporting
 from beamloop.net.health import Health
@@ -36,6 +38,30 @@ def test_a_ledger_takes_no_report_in_the_name_of_an_edge_node():
         await asyncio.sleep(2)
         heard = await Caller(site.world.host("api"), "ledger:1").call(AskCentre(), CentreNodes, timeout_s=1)
         assert {it.name for it in heard.nodes} == {"archive0", "archive1"}
+
+    site.world.run(story())
+
+
+def test_the_centres_secret_cannot_report_for_a_dead_archive_node():
+    site = site_with_a_ledger()
+
+    async def story():
+        await site.start()
+        hosts, ledgers = site.world.hosts, site.cluster.nodes("ledger")
+        hosts[ledgers[0].name].membership.archive_secret = b"the archive's secret"
+        hosts[ledgers[0].name].membership.members.raise_format(SIGNED_FORMAT)
+        await asyncio.sleep(2)
+        for node in site.archives:
+            await site.world.stop(node.name)
+        for name, node in enumerate(site.archives):
+            site.world.start(f"posing{name}", partial(posing, node, b"the archive's secret" * name))
+        await asyncio.sleep(3)
+        heard = await Caller(site.world.host("api"), "ledger:1").call(AskCentre(), CentreNodes, timeout_s=1)
+        assert {it.name: bool(it.health) for it in heard.nodes} == {"archive0": False, "archive1": True}
+
+    async def posing(node, secret, host):
+        host.membership.archive_secret = secret
+        await keep_reporting(host, node, site.cluster.nodes("ledger"), Health)
 
     site.world.run(story())
 

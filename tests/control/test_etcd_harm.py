@@ -9,16 +9,19 @@ from functools import partial
 
 import pytest
 
+from beamloop.config.members import SIGNED_FORMAT, MemberList
+from beamloop.control.members.protocol import MembersTold, TellMembers
 from beamloop.control.store import Store
 from beamloop.control.store.etcd.membership import AskStanding, Standing
-from beamloop.control.store.etcd.values import checked, with_checksum
-from beamloop.control.store.protocol import SEAL_KEY
+from beamloop.control.store.etcd.values import believed, checked, with_checksum, with_signature
+from beamloop.control.store.protocol import SEAL_KEY, SignEntries
 from beamloop.errors import Corrupt, Unreachable
-from beamloop.net.calls import Caller
+from beamloop.net.calls import Caller, Done
+from beamloop.net.experiment import Membership
 from beamloop.net.trust.local_user import kernel_tells_users
 from tests.control.stores import RealStores, needs_etcd, patiently
 from tests.control.test_etcd import folder, opened, put
-from tests.control.test_existing_etcd import directly, etcd
+from tests.control.test_existing_etcd import directly, etcd, until_alarm
 
 NOBODY = 65534
 
@@ -131,9 +134,62 @@ def test_a_restarted_node_has_itself_confirmed_current_before_any_client_needs_i
     stores.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A stored value has a checksum, which takes no secret, and no signature."
-)
 def test_a_value_that_was_written_without_the_hutchs_secret_is_not_believed():
-    with pytest.raises(Corrupt):
-        checked(b"key", with_checksum(b"key", b"a move"))
+    ours, other = Membership("", "ours", b"secret"), Membership("", "another", b"secret")
+    signed = with_signature(ours.signature, b"key", b"a move")
+    assert believed(ours.signature, b"key", with_checksum(b"key", signed), needs_signature=True) == b"a move"
+    for forged in (
+        b"",
+        b"a move",
+        signed.replace(b"a move", b"a jump"),
+        with_signature(ours.signature, b"another key", b"a move"),
+        with_signature(other.signature, b"key", b"a move"),
+        with_signature(Membership("", "ours", b"a guess").signature, b"key", b"a move"),
+    ):
+        for stored in forged, with_checksum(b"key", forged):
+            with pytest.raises(Corrupt):
+                believed(ours.signature, b"key", stored, needs_signature=True)
+
+
+@pytest.mark.system
+@needs_etcd
+def test_an_existing_etcd_is_signed_while_in_use_and_then_believes_nobody_else(tmp_path):
+    earlier = {f"old/{number}": b"%d" % number for number in range(300)} | {"large": bytes(900_000)}
+
+    async def count(key, address):
+        with closing(Store(stores.host("client"), [address], False)) as store:
+            number = 0
+            while not is_signed.is_set():
+                with suppress(Unreachable):
+                    before = await store.get(key)
+                    assert await store.commit({key: before}, {key: b"%d" % (number := number + 1)})
+
+    async def ask(node, request, reply):
+        with closing(Caller(stores.host("agent"), node.address)) as caller:
+            await patiently(lambda: caller.call(request, reply, timeout_s=60))
+
+    async def story(store):
+        nodes = stores.cluster.nodes("store")
+        for key, value in earlier.items():
+            await put(store, **{key: value})
+        await directly(url, "kv/put", key=b"beamloop/first", value=b"of format 1")
+        async with asyncio.TaskGroup() as tasks:
+            for node in nodes:
+                tasks.create_task(count(node.name, node.address))
+            await ask(nodes[0], SignEntries(), Done)
+            for node in nodes:
+                await ask(node, TellMembers(MemberList(stored_format=SIGNED_FORMAT)), MembersTold)
+            is_signed.set()
+        held = await patiently(partial(store.scan, ""))
+        assert held.items() >= (earlier | {"first": b"of format 1"}).items()
+        await directly(url, "kv/put", key=b"beamloop/format", value=b"2")
+        await directly(url, "kv/put", key=b"beamloop/head", value=with_checksum(b"beamloop/head", b"a move"))
+        await until_alarm(stores, "head was not written with this hutch's secret")
+        with pytest.raises(Unreachable):
+            await store.get("head")
+        await directly(url, "kv/deleterange", key=b"beamloop/head")
+        assert await patiently(partial(store.scan, "old/")) == {k: v for k, v in held.items() if "/" in k}
+
+    with etcd(tmp_path) as url:
+        stores, is_signed = RealStores("etcd", tmp_path, credentials=True, endpoints=(url,)), asyncio.Event()
+        stores.run(story)

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from beamloop.config.members import SIGNED_FORMAT
 from beamloop.errors import Refused
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records
 from beamloop.net.calls import Caller, Done
@@ -109,21 +110,24 @@ def test_a_signature_holds_only_for_what_was_signed(fs):
     bench.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="The archive does not know what the brokers hand out."
-)
 def test_the_archive_gives_a_worker_only_the_frames_of_its_jobs():
     site = Site(archives=2)
 
     async def story():
         await site.start()
         with closing(LogClient(site.world.host("saver"), site.cluster.nodes("edge"))) as log:
-            batch = await log.save(hit())
+            batch, other = await log.save(hit()), await log.save(hit())
         await asyncio.sleep(3)
-        with (
-            closing(Caller(site.world.host("worker"), site.archives[0].address)) as caller,
-            pytest.raises(Refused),
-        ):
-            await caller.call(FetchHits(batch, [0]), Fetched, timeout_s=1)
+        archive = site.world.hosts[site.archives[0].name].membership
+        broker, worker = (Membership("", archive.experiment) for _ in range(2))
+        archive.centre_secret = broker.centre_secret = b"the centre's secret"
+        with closing(Caller(site.world.host("worker"), site.archives[0].address)) as caller:
+            await caller.call(FetchHits(batch, [0]), Fetched, timeout_s=1)  # As release 0.7 asks.
+            site.world.hosts[site.edges[0].name].membership.members.raise_format(SIGNED_FORMAT)
+            await asyncio.sleep(3)
+            await caller.call(FetchHits(batch, [0], broker.ticket(batch, [0])), Fetched, timeout_s=1)
+            for ticket in worker.ticket(batch, [0]), broker.ticket(other, [0]), broker.ticket(batch, [1]):
+                with pytest.raises(Refused, match="No broker"):
+                    await caller.call(FetchHits(batch, [0], ticket), Fetched, timeout_s=1)
 
     site.world.run(story())

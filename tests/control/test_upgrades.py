@@ -9,7 +9,7 @@ import pytest
 from audit.upgrades import second_build
 from beamloop.api.documents import NodeReport
 from beamloop.api.next_machine import lacking_spares, waits_for
-from beamloop.config.members import MemberList
+from beamloop.config.members import SIGNED_FORMAT, MemberList
 from beamloop.control import epoch_map
 from beamloop.control.agent.state import HEAD_KEY
 from beamloop.control.lease import POLL_S, SUSPECT_S, lead
@@ -23,6 +23,7 @@ from beamloop.deploy.joining import as_member
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.ledger.publishing.published import result_key
 from beamloop.ledger.publishing.published_high_water import PublishedHighWater
+from beamloop.net.experiment import Membership
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.members_file import FILE, decode_members
 from beamloop.storage.service import Storage
@@ -119,6 +120,21 @@ def test_the_format_is_raised_only_once_every_node_knows_it(monkeypatch):
         await asyncio.sleep(5)
         for name in "agent1", "edge1", "edge2":
             assert world.hosts[name].membership.members.known.stored_format == 2
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("first_format", [SIGNED_FORMAT - 1, SIGNED_FORMAT])
+def test_only_an_experiment_that_began_with_signatures_requires_them_unasked(monkeypatch, first_format):
+    monkeypatch.setattr("beamloop.control.agent.agent_leader.NEWEST_FORMAT", first_format)
+    monkeypatch.setattr(Membership, "centre_secret", property(lambda _: b"secret", lambda *_: None), False)
+    bench = _TwoBuilds()
+    bench.newest = dict.fromkeys(["edge0", "edge1", "edge2"], SIGNED_FORMAT + 1)
+
+    async def story():
+        await asyncio.sleep(10)
+        stored_format = bench.world.hosts["edge0"].membership.members.known.stored_format
+        assert stored_format == (SIGNED_FORMAT if first_format == SIGNED_FORMAT else 1)
 
     bench.run(story)
 

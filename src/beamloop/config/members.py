@@ -14,7 +14,10 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
 
 # Raise it with any change that earlier builds must not meet. Use that only once `stored_format` has come so far.
-NEWEST_FORMAT = 3
+NEWEST_FORMAT = 4
+SIGNED_FORMAT = (
+    4  # The first in which a shared etcd's entries, workers' jobs and the archive's reports need signatures.
+)
 OLD_EPOCHS_FORMAT = 3  # The first in which the control store holds only the recent epochs.
 VALUES_FORMAT = 3  # The first in which a batch may hold the shots' own values.
 OUT_OF_TURN_FORMAT = 2  # The first in which an epoch may be `out_of_turn`.

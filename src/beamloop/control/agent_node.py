@@ -4,11 +4,13 @@ import asyncio
 import logging
 import math
 from contextlib import ExitStack, aclosing, closing, suppress
+from functools import partial
 from typing import NoReturn
 
 import msgspec
 
 from beamloop.config.cluster import Cluster, Node, machine_of
+from beamloop.config.members import OLD_EPOCHS_FORMAT, OUT_OF_TURN_FORMAT
 from beamloop.control import commissioned
 from beamloop.control.agent.agent_leader import AgentLeader, resume
 from beamloop.control.agent.committer import Committer
@@ -161,11 +163,15 @@ class Agent:
         self._tenure = AgentLeader(host, self._store, lease.term, self._devices, sequencer, committer, halts)
         mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         packer = Packer(self._store, lease, sequencer.catalogue.map, sequencer.head)
+        raise_for_packing, raise_for_late_series = (
+            partial(self._steward.raise_format, it) for it in (OLD_EPOCHS_FORMAT, OUT_OF_TURN_FORMAT)
+        )
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._hear_other_past(sequencer))
-                tasks.create_task(packer.run(host.membership.members, self._steward.raise_format))
-                await self._tenure.run(cluster, mover, self._control_log, self._steward.raise_format)
+                tasks.create_task(packer.run(host.membership.members, raise_for_packing))
+                tasks.create_task(self._steward.raise_format_if_new(sequencer.head.first_format))
+                await self._tenure.run(cluster, mover, self._control_log, raise_for_late_series)
         finally:
             self._tenure = None
 

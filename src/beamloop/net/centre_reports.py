@@ -10,10 +10,12 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.config.cluster import REMOTE_ROLES, Node, Role
 from beamloop.errors import Refused
 from beamloop.net.calls import Router, expect, keep_trying, receive_within, session
+from beamloop.net.experiment import Membership
 from beamloop.net.health import Health, with_process_news
 from beamloop.net.host import Connection, Host
 from beamloop.net.trust.ranks import Trust
@@ -34,6 +36,7 @@ class OpenReports(Message, frozen=True):
     role: Role
     address: str
     start: int  # Drawn anew at each start of the process.
+    proof: bytes = b""  # From an archive node.
 
 
 class ReportSeen(Message, frozen=True):
@@ -67,6 +70,7 @@ async def keep_reporting(
 ) -> None:
     """Report until cancelled. `hear_earlier` is given each `ReportSeen.earlier_gauges`."""
     opening = OpenReports(node.name, node.role, node.address, host.random.getrandbits(63))
+    opening = replace(opening, proof=_proof_for(opening, host.membership))
 
     async def report_to(ledger: Node) -> None:
         async with session(host, ledger.address, opening) as connection:
@@ -80,6 +84,12 @@ async def keep_reporting(
             tasks.create_task(keep_trying(partial(report_to, ledger), REPORT_EVERY_S))
 
 
+def _proof_for(opening: OpenReports, membership: Membership) -> bytes:
+    """Empty for a broker, whose own secret is the centre's."""
+    said = f"report of {opening.name} at {opening.address}"
+    return membership.archive_proof(said, opening.start) if opening.role == "archive" else b""
+
+
 class _Heard(msgspec.Struct):
     opening: OpenReports
     earlier_gauges: dict[str, float]
@@ -89,11 +99,11 @@ class _Heard(msgspec.Struct):
 
 
 class CentreReports:
-    """A ledger's side. It keeps one report for each name: the newest."""
+    """A ledger's side. It keeps one report for each name and role: the newest."""
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._heard: OrderedDict[str, _Heard] = OrderedDict()
+        self._heard: OrderedDict[tuple[str, str], _Heard] = OrderedDict()
 
     def register(self, router: Router) -> None:
         router.session(OpenReports, self._serve)
@@ -102,19 +112,22 @@ class CentreReports:
     async def _serve(self, opening: OpenReports, connection: Connection) -> None:
         if opening.role not in REMOTE_ROLES:
             raise Refused(f"Only the centre's nodes report their health, and {opening.name} is none.")
+        membership, key = self._host.membership, (opening.name, opening.role)
+        if membership.lacks_proof(opening.proof, _proof_for(opening, membership)):
+            raise Refused(f"A report of the archive node {opening.name} takes archive.secret.")
         try:
             while True:
                 health = expect(await receive_within(connection, SILENCE_S), Health)
-                heard = self._heard.pop(opening.name, None)
+                heard = self._heard.pop(key, None)
                 if heard is None or heard.opening != opening:
                     heard = _Heard(opening, heard.health.gauges if heard else {})
                 heard.health, heard.at, heard.connection = health, self._host.now(), connection
-                self._heard[opening.name] = heard
+                self._heard[key] = heard
                 if len(self._heard) > MAX_REMEMBERED:
                     self._heard.popitem(last=False)
                 connection.send(ReportSeen(heard.earlier_gauges))
         finally:
-            if (last := self._heard.get(opening.name)) and last.connection is connection:
+            if (last := self._heard.get(key)) and last.connection is connection:
                 last.connection = None
 
     async def _answer(self, _: AskCentre, __: memoryview) -> CentreNodes:
@@ -128,7 +141,7 @@ class CentreReports:
                     it.health if it.connection else None,
                     now - it.at,
                 )
-                for name, it in self._heard.items()
+                for (name, _role), it in self._heard.items()
                 if now < it.at + LEFT_SHOWN_S
             )
         )

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.config.members import SIGNED_FORMAT
 from beamloop.errors import Unreachable
 from beamloop.model.alarms import Alarm, Code
 from beamloop.net.members import Members
@@ -56,7 +57,7 @@ class Membership:
         self.on_introduced: Callable[[str, str], None] = lambda _, experiment: self.enter(experiment)
         self.members = Members()
         self.edges: Sequence[Node] = ()  # Those of the cluster file.
-        self.archive_secret = b""
+        self.archive_secret = self.centre_secret = b""
         self._secret = secret
         self._refused: dict[Badge, tuple[float, str]] = {}
 
@@ -64,6 +65,16 @@ class Membership:
         """Shows the edge node that gave this clock reading that an archive node speaks. Empty without the secret."""
         said = f"archived {edge} {float(clock_s).hex()}".encode()
         return hmac.digest(self.archive_secret, said, "sha256") if self.archive_secret else b""
+
+    def ticket(self, batch: tuple[int, int], rows: Sequence[int]) -> bytes:
+        """Shows an archive node that a broker has given these frames to a worker. Empty without the secret."""
+        said = msgspec.msgpack.encode(("ticket", self.experiment, batch, rows))
+        return hmac.digest(self.centre_secret, said, "sha256") if self.centre_secret else b""
+
+    def lacks_proof(self, given: bytes, wanted: bytes) -> bool:
+        """For a proof that release 0.7 does not give. It is asked for once the stored format has been raised."""
+        is_needed = self.members.known.stored_format >= SIGNED_FORMAT and bool(wanted)
+        return is_needed and not hmac.compare_digest(given, wanted)
 
     @property
     def experiment(self) -> str:

@@ -29,14 +29,19 @@ class FetchHits(Message, frozen=True):
 
     batch: BatchId
     rows: Annotated[list[int], msgspec.Meta(max_length=64)]
+    ticket: bytes = b""  # From the job.
 
 
 def serve_hits(storage: "Storage") -> None:
-    turn = asyncio.Semaphore(READS_AT_ONCE)
+    turn, membership = asyncio.Semaphore(READS_AT_ONCE), storage._host.membership
 
     async def fetch(request: FetchHits, _: memoryview) -> Answer:
         if stream_kind(request.batch.stream) != Kind.FRAMES:
             raise Refused("That is no batch of frames.")
+        if membership.lacks_proof(request.ticket, membership.ticket(request.batch, request.rows)):
+            raise Refused(
+                "No broker has handed out these frames. Upgrade brokers and workers of release 0.7."
+            )
         async with turn:
             await storage.opened.wait()
             if storage.writer.late or storage.log.precedence.short:

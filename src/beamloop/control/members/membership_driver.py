@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.config.members import Member, MemberList, Stage
+from beamloop.config.members import SIGNED_FORMAT, Member, MemberList, Stage
 from beamloop.control.earlier.holders import experiments_left_on
 from beamloop.control.earlier.lists import keep_level, level, retired_before
 from beamloop.control.log.contents import MEMBERS_KEY
@@ -37,9 +37,10 @@ from beamloop.control.members.protocol import (
 )
 from beamloop.control.members.upgrading import common_format
 from beamloop.control.store import open_store
+from beamloop.control.store.protocol import SignEntries
 from beamloop.control.unknown_fields import UnknownFields, decode_stored
 from beamloop.errors import BeamloopError, Refused
-from beamloop.net.calls import Caller, Router
+from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.health import Progress
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -51,6 +52,7 @@ log = logging.getLogger(__name__)
 STEP_EVERY_S = 0.3
 IDLE_EVERY_S = 3.0
 ANSWER_WITHIN_S = 1.5
+SIGNED_WITHIN_S = 60.0
 
 
 class MembershipDriver:
@@ -153,12 +155,25 @@ class MembershipDriver:
         entry = await self._decide(lambda it: rules.retired(self._cluster, it, request, answers))
         return ChangeBegun(entry)
 
-    async def raise_format(self) -> FormatRaised:
+    async def raise_format_if_new(self, first_format: int) -> None:
+        """An experiment that began with signatures has no release to go back to, so it waits for no operator."""
+        if first_format < SIGNED_FORMAT or not self._host.membership.centre_secret:
+            return
+        while self._members.known.stored_format < SIGNED_FORMAT:
+            await asyncio.sleep(IDLE_EVERY_S)
+            with suppress(BeamloopError):
+                await self.raise_format(first_format)
+
+    async def raise_format(self, at_most: int | None = None) -> FormatRaised:
+        """By default to the newest. A node that needs a format asks for no more, so the operator can still go back."""
         await self._tell_all()
         while True:
             stored, known = await self._read_store(), self._members.known
             nodes = [it for it in known.with_all(self._cluster).node if known.stage(it.name) != Stage.RETIRED]
-            newest = max(await common_format(self._host, nodes), known.stored_format)
+            newest = max(await common_format(self._host, nodes, at_most), known.stored_format)
+            if self._cluster.store.endpoints and known.stored_format < SIGNED_FORMAT <= newest:
+                signer = self._caller(self._cluster.nodes("store")[0])
+                await signer.call(SignEntries(), Done, timeout_s=SIGNED_WITHIN_S)
             if await self._write_store(stored, raised := replace(known, stored_format=newest)):
                 self._members.learn(raised)
                 return FormatRaised(known.stored_format, newest)
@@ -313,7 +328,9 @@ class MembershipDriver:
         """For nodes that come back, retired ones included. An agent that has lost the list hears it this way too."""
         while True:
             known = self._members.known
-            roles = ("edge", "ledger", "agent") if known != MemberList() else ("edge",)
+            roles: tuple[str, ...] = ("edge", "ledger", "agent") if known != MemberList() else ("edge",)
+            if self._cluster.store.endpoints and known.stored_format >= SIGNED_FORMAT:
+                roles += ("store",)
             await self._tell([node for node in known.with_all(self._cluster).node if node.role in roles])
             with suppress(TimeoutError):
                 async with asyncio.timeout(IDLE_EVERY_S):

@@ -43,7 +43,7 @@ async def pause_repair(host: Host, cluster: Cluster, machine: str, for_s: float)
     return [node.name for node, has in zip(told, heard, strict=True) if not has and node not in away]
 
 
-async def common_format(host: Host, nodes: Sequence[Node]) -> int:
+async def common_format(host: Host, nodes: Sequence[Node], at_most: int | None = None) -> int:
     """The newest format of the nodes that store anything. Raises `Refused` unless all answer, and name the same."""
     nodes = [node for node in nodes if node.role in _STORING_ROLES]
     healths = await asyncio.gather(*(ask_health(host, node.health_address) for node in nodes))
@@ -51,7 +51,7 @@ async def common_format(host: Host, nodes: Sequence[Node]) -> int:
     silent = [node.name for node in nodes if node.name not in formats]
     if silent:
         raise Refused(f"The format stays as it is, since {', '.join(silent)} did not answer.")
-    newest = max(formats.values())
+    newest = max(min(its, at_most or its) for its in formats.values())
     if older := [name for name, its in formats.items() if its < newest]:
         raise Refused(f"Format {newest} is unknown to {', '.join(older)}. Install the new build there first.")
     return newest

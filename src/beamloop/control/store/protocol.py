@@ -40,6 +40,10 @@ class Update(NamedTuple):
     whole: bool  # True: these are all the entries. Forget any others.
 
 
+class SignEntries(Message, frozen=True):
+    """To a store node in front of an existing etcd. `Done` means that all entries are signed, and will stay so."""
+
+
 class StoreRead(Message, frozen=True):
     least_rank = Trust.CENTRE
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Corrupt, Refused
@@ -73,7 +74,8 @@ class ArchiveIndex:
             found[-1].frames.append(frame)
             found[-1].tags.append(tag)
             found[-1].crystals.append(crystals[frame])
-        return [it for it in found if it.holders]
+        ticket = self._host.membership.ticket
+        return [replace(it, ticket=ticket(it.batch, it.rows)) for it in found if it.holders]
 
 
 def _is_of_outcomes(stream: int) -> bool:
@@ -104,7 +106,7 @@ class PixelReader:
         async def fetch_from(address: str) -> Records:
             if address not in self._callers:
                 self._callers[address] = Caller(self._host, address)
-            request = FetchHits(stored.batch, stored.rows)
+            request = FetchHits(stored.batch, stored.rows, stored.ticket)
             expect(
                 packet := await self._callers[address].exchange(request, timeout_s=CALL_TIMEOUT_S), Fetched
             )

@@ -202,7 +202,7 @@ class OfferIntegration(Message, frozen=True):
 
 
 class StoredHits(msgspec.Struct, frozen=True, array_like=True):
-    """Indexed frames of one batch. The last four lists have an item for each."""
+    """Indexed frames of one batch. `rows` and the lists after it have an item for each."""
 
     batch: BatchId
     holders: list[str]  # The addresses of archive nodes.
@@ -210,6 +210,7 @@ class StoredHits(msgspec.Struct, frozen=True, array_like=True):
     frames: list[int]
     tags: list[int]
     crystals: list[bytes]  # CRYSTAL.
+    ticket: bytes = b""  # Lets the worker read these rows, and no others.
 
 
 class IntegrateHits(Message, frozen=True):

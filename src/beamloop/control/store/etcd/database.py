@@ -12,21 +12,23 @@ later commits to another past. So it must also hold the same revision of every k
 A seal mends no such member, so a node for which nobody vouches must still match one other, which makes a majority.
 
 The first commit adds the entries' format under a key of its own. Entries without that key are of format 1, which
-lacks only checksums.
+lacks only checksums. Once that key says so, every node signs what it writes, and no unsigned commit can succeed.
+Whoever can write to etcd can put that key back, so it never decides whether an unsigned entry is believed.
 """
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
+from itertools import islice
 from typing import Any, NoReturn
 
 import msgspec
 import xxhash
 
 from beamloop.control.store.etcd.etcd_http import TIMEOUT_S, EtcdHttp, Range, Status, Transaction, read_range
-from beamloop.control.store.etcd.values import checked, with_checksum
-from beamloop.control.store.protocol import Writes
+from beamloop.control.store.etcd.values import believed, is_signed, with_checksum, with_signature
+from beamloop.control.store.protocol import Writes, size_bytes
 from beamloop.control.store.table import Table
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.net.host import Host
@@ -37,7 +39,8 @@ log = logging.getLogger(__name__)
 DOUBT_S = 2.0
 PROBE_EVERY_S = 0.2
 PROBE_TIMEOUT_S = 0.7
-FORMAT_VERSION, _EARLIER_FORMAT = b"2", b"1"
+FORMAT_VERSION, _EARLIER_FORMAT, _SIGNED_FORMAT = b"2", b"1", b"2-signed"
+_SIGNED_AT_ONCE, _SIGNED_BYTES_AT_ONCE = 50, 256 << 10
 _TIP, _FORMAT = "tip", "format"
 _OTHER_PAST = "Its etcd member has another history than the others."
 
@@ -83,9 +86,10 @@ class EtcdDatabase:
         self._stepped_back = False  # The revision has fallen, so nobody else's word counts.
         self._deaf = False  # Its member failed to apply a fresh write, so its reads prove no quorum.
         self._loaded = False
-        self._has_format = False
+        self._format: bytes | None = None
+        self._needs_signatures = False
         self._tip_made_at = 0  # The revision that created the tip in the table. 0: it has none.
-        self._unchecked: set[str] = set()  # The keys whose values are of format 1.
+        self._endings: dict[str, bytes] = {}  # What follows each value in etcd.
         self._advanced = asyncio.Event()
         self._reload = asyncio.Event()
 
@@ -118,6 +122,35 @@ class EtcdDatabase:
             return Digest(revision, b"")
         return Digest(revision or held.header.revision, xxhash.xxh3_128_digest(msgspec.json.encode(held.kvs)))
 
+    def require_signatures(self) -> None:
+        """From now on, an entry without one counts as damage. Call it only after some node's `sign_all`."""
+        self._needs_signatures, self._loaded = True, False
+        self._reload.set()
+
+    async def sign_all(self) -> None:
+        """Safe to interrupt and to repeat, while commits go on."""
+        await self._transact([], self._operations({}, _SIGNED_FORMAT), TIMEOUT_S)
+        while True:
+            await self.confirm()
+            if self._format != _SIGNED_FORMAT:
+                raise Refused("etcd has lost its entries.")
+            if not (writes := self._some_unsigned()):
+                return
+            untouched: list[dict[str, Any]] = [
+                {"key": self._key(key), "target": "MOD", "result": result, "mod_revision": revision}
+                for key in writes
+                for result, revision in (("GREATER", 0), ("LESS", self.revision + 1))
+            ]
+            await self._transact(untouched, self._operations(writes, _SIGNED_FORMAT), TIMEOUT_S)
+
+    def _some_unsigned(self) -> Writes:
+        writes: dict[str, bytes | None] = {}
+        for key in islice((key for key, it in self._endings.items() if not is_signed(it)), _SIGNED_AT_ONCE):
+            if writes and size_bytes(writes) + len(self.table.entries[key]) > _SIGNED_BYTES_AT_ONCE:
+                break
+            writes[key] = self.table.entries[key]
+        return writes
+
     def trust(self) -> None:
         self._doubted = self._stepped_back = False
 
@@ -147,21 +180,42 @@ class EtcdDatabase:
 
     async def commit(self, expected: Writes, writes: Writes) -> bool:
         self._check_usable()
+        compare = self._conditions(expected)
+        while not await self._transact(compare, self._operations(writes, self._own_format), TIMEOUT_S):
+            if self._fellows:
+                return False
+            await self.reach_quorum()  # It may have failed only because the entries are being signed.
+            failed, compare = compare, self._conditions(expected)
+            if compare == failed or self.doubted():
+                return False
+        return True
+
+    @property
+    def _own_format(self) -> bytes:
+        return _SIGNED_FORMAT if self._needs_signatures or self._format == _SIGNED_FORMAT else FORMAT_VERSION
+
+    def _conditions(self, expected: Writes) -> list[dict[str, Any]]:
         compare: list[dict[str, Any]] = [
             {"key": self._key(key), "target": "CREATE", "create_revision": 0}
             if value is None
             else {"key": self._key(key), "target": "VALUE", "value": self._as_stored(key, value)}
             for key, value in expected.items()
         ]
-        writes = {key: it if it is None else with_checksum(self._key(key), it) for key, it in writes.items()}
-        own = {_TIP: b""} if self._has_format else {_TIP: b"", _FORMAT: FORMAT_VERSION}
-        success: list[dict[str, Any]] = [
+        if self._own_format != _SIGNED_FORMAT and self._format:
+            compare.append(
+                {"key": self._key(_FORMAT), "target": "VALUE", "result": "NOT_EQUAL", "value": _SIGNED_FORMAT}
+            )
+        return compare
+
+    def _operations(self, writes: Writes, version: bytes) -> list[dict[str, Any]]:
+        writes = {key: it if it is None else self._encoded(key, it, version) for key, it in writes.items()}
+        own = {_TIP: b""} if self._format == version else {_TIP: b"", _FORMAT: version}
+        return [
             {"request_delete_range": {"key": self._key(key)}}
             if value is None
             else {"request_put": {"key": self._key(key), "value": value}}
             for key, value in {**writes, **own}.items()
         ]
-        return await self._transact(compare, success, TIMEOUT_S)
 
     async def _transact(
         self, compare: list[dict[str, Any]], success: list[dict[str, Any]], timeout_s: float
@@ -174,7 +228,12 @@ class EtcdDatabase:
         return self._prefix + key.encode()
 
     def _as_stored(self, key: str, value: bytes) -> bytes:
-        return value if key in self._unchecked else with_checksum(self._key(key), value)
+        is_held = self.table.entries.get(key) == value
+        return value + self._endings[key] if is_held else self._encoded(key, value, self._own_format)
+
+    def _encoded(self, name: str, value: bytes, version: bytes) -> bytes:
+        key, sign = self._key(name), self._host.membership.signature
+        return with_checksum(key, with_signature(sign, key, value) if version == _SIGNED_FORMAT else value)
 
     def _check_usable(self) -> None:
         if not self.usable:
@@ -276,20 +335,23 @@ class EtcdDatabase:
         self._tip_made_at = made_at
 
     def _apply(self, writes: dict[bytes, bytes | None], revision: int) -> None:
-        named, unchecked = dict[str, bytes | None](), set[str]()
+        version = writes.get(self._key(_FORMAT), self._format)
+        if version and version not in (FORMAT_VERSION, _EARLIER_FORMAT, _SIGNED_FORMAT):
+            shown = version.decode(errors="replace")
+            raise InputError(f"The control store in etcd has the later format {shown}. Upgrade beamloop.")
+        named, endings, sign = dict[str, bytes | None](), dict[str, bytes](), self._host.membership.signature
         for key, stored in writes.items():
-            name = key.removeprefix(self._prefix).decode(errors="replace")
-            named[name] = stored and checked(key, stored)
-            if stored is not None and named[name] == stored:
-                unchecked.add(name)
-        self._unchecked.difference_update(named)
-        self._unchecked |= unchecked
-        if _FORMAT in named:
-            if (version := named.pop(_FORMAT)) and version not in (FORMAT_VERSION, _EARLIER_FORMAT):
-                shown = version.decode(errors="replace")
-                raise InputError(f"The control store in etcd has the later format {shown}. Upgrade beamloop.")
-            self._has_format = version == FORMAT_VERSION
-        self.table.apply({key: value for key, value in named.items() if key != _TIP})
+            if (name := key.removeprefix(self._prefix).decode(errors="replace")) in (_TIP, _FORMAT):
+                continue
+            named[name] = None
+            if stored is not None:
+                named[name] = value = believed(sign, key, stored, needs_signature=self._needs_signatures)
+                endings[name] = stored[len(value) :]
+        for name in named:
+            self._endings.pop(name, None)
+        self._endings |= endings
+        self._format = version
+        self.table.apply(named)
         self._stepped_back |= revision < self.revision
         self.revision = revision
         self._advanced.set()

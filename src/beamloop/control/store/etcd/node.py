@@ -7,6 +7,9 @@ from functools import partial
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.instrument import StoreConfig
+from beamloop.config.members import SIGNED_FORMAT
+from beamloop.control.members.client import discover
+from beamloop.control.members.protocol import hear_members
 from beamloop.control.store.etcd.database import DOUBT_S, AskDigest, Digest, EtcdDatabase
 from beamloop.control.store.etcd.etcd_http import EtcdHttp
 from beamloop.control.store.etcd.housekeeping import Housekeeper
@@ -14,13 +17,15 @@ from beamloop.control.store.etcd.member import AdmitMember, OwnMember
 from beamloop.control.store.etcd.membership import MEMBERS, AskStanding, Standing
 from beamloop.control.store.etcd.peers import Peers
 from beamloop.control.store.etcd.process import EtcdProcess
+from beamloop.control.store.protocol import SignEntries
 from beamloop.control.store.server import StoreServer
 from beamloop.errors import InputError
 from beamloop.model.alarms import Alarm, Code
 from beamloop.net.access import folder_of
-from beamloop.net.calls import Router
+from beamloop.net.calls import Done, Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
+from beamloop.net.members import Members
 from beamloop.net.stamps import is_upgraded
 from beamloop.net.transport.sockets import listening_socket
 
@@ -56,12 +61,21 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> No
         async def digest(_: AskDigest, __: memoryview) -> Digest:
             return await database.digest()
 
+        async def sign_entries(_: SignEntries, __: memoryview) -> Done:
+            await database.sign_all()
+            return Done()
+
         server = StoreServer(database, router, host.random, logged=logged)
         router.call(AskStanding, standing)
         router.call(AskDigest, digest)
         answer_health(router, lambda: _health(database, housekeeper))
         if member:
             router.call(AdmitMember, member.admit)
+        else:
+            router.call(SignEntries, sign_entries)
+            hear_members(router, host)
+            if host.membership.members.known.stored_format < SIGNED_FORMAT:
+                await discover(host, cluster)  # This node's disk may be new.
         async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
             tasks.create_task(housekeeper.keep_looking())
             tasks.create_task(server.keep_asking_peers())
@@ -72,7 +86,15 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> No
                 tasks.create_task(member.give_way_at_stop())
             else:
                 tasks.create_task(housekeeper.keep_compacting())
+                tasks.create_task(_require_signatures_once_raised(host.membership.members, database))
             await database.run()
+
+
+async def _require_signatures_once_raised(members: Members, database: EtcdDatabase) -> None:
+    """Only for an existing etcd. To write to the store nodes' own members takes the hutch's key."""
+    while members.known.stored_format < SIGNED_FORMAT:
+        await members.changed_from(members.known)
+    database.require_signatures()
 
 
 def prefix_of(config: StoreConfig, experiment: str) -> str:
