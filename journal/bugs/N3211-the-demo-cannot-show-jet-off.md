@@ -1,15 +1,15 @@
-# N3211: the demo cannot show `jet_off`
+# N3211: the demo could not show `jet_off`
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by.** A model that used the page of 0.7.0 in a real browser.
 
-**How it showed.** With the jet at -50, hits fall thirtyfold, and the page says that nothing needs attention.
+**How it showed.** With the jet at -50, hits fell thirtyfold, and the page said that nothing needed attention.
 
-**Cause.** The demo keeps half of the solvent ring and 3% of the hits at any position, so its jet never leaves the beam.
+**Cause.** The demo kept half of the solvent ring and 3% of the hits at any position, so its jet never left the beam.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Below -43 the jet misses the beam: there is no ring and no hit. The ranges that the manual tunes are unchanged.
 
-**Test.** `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` is an expected failure.
+**Test.** `tests/sim/test_demo_jet.py`.
 
 **Cost.** None.

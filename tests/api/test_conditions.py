@@ -52,7 +52,7 @@ def test_a_condition_begins_and_ends_with_its_cause_and_then_is_a_past_event(cod
         await asyncio.sleep(5)
         now = await night.situation()
         assert (now.action.level, now.past) == (KINDS[code].severity, ())
-        assert (now.saving.level == "ok") == (code in ("jet_off", "no_beam", "threshold", "results_late"))
+        assert (now.saving.level == "ok") == (code in ("jet_off", "no_beam", "threshold"))
         for name in ("second", "states", "alarms", "warnings", "near", "is_armed", "is_publishing"):
             setattr(night, name, getattr(healthy, name))
         assert await night.seconds_until([]) < 8.5

@@ -20,6 +20,7 @@ from beamloop.api.logbook.commands import CommandEntries
 from beamloop.api.logbook.entries import Entry, in_order, of_turns_by_hand
 from beamloop.api.logbook.old_turns import OldTurns
 from beamloop.api.trials.trial_runner import TrialRunner
+from beamloop.api.wording.wording import knob_value
 from beamloop.config.cluster import Node
 from beamloop.control import steering
 from beamloop.control.agent import packing
@@ -62,6 +63,25 @@ def test_a_note_outlasts_packing_and_the_loss_of_the_store_and_is_text_in_the_re
         assert (absent.entries(), follower.entries()) == (entries, entries[-5:])
         assert note.unix_s <= first.unix_s < later[-1].unix_s
         assert "<img" not in (page := "".join(logbook_html(entries))) and "&lt;img" in page
+
+    bench.run(story)
+
+
+def test_it_says_where_a_stopped_move_ended_and_lists_a_stop_that_came_after_the_move():
+    bench, commands = Bench(lane=False), CommandEntries()
+
+    async def story():
+        await bench.send(id="far", set={"jet_um": 100.0})
+        await asyncio.sleep(0.1)
+        await bench.send(id="stop", stop=True)
+        await asyncio.sleep(5)
+        assert (await bench.send(id="late", stop=True, by="ana")).code == "nothing_moves"
+        await commands.catch_up(bench.store, kept=10)
+        epoch = bench.map.current
+        assert 0 < epoch.setting["jet_um"] < 100
+        *halted, late = commands.entries({}, [make_result(cause=epoch.cause, setting=epoch.setting)])
+        assert f"jet_um at {knob_value(epoch.setting['jet_um'])}" in " ".join(it.text for it in halted)
+        assert (late.text, late.by) == ("Sent Stop, when nothing was moving.", "ana")
 
     bench.run(story)
 

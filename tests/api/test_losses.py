@@ -12,6 +12,7 @@ from beamloop.api.conditions.documents import Event, Loss
 from beamloop.api.documents import NodeReport
 from beamloop.control.agent.counter.counting import NOTHING_SAVED
 from beamloop.control.store import open_store
+from beamloop.model.results import Coverage, Window
 from beamloop.net.restarts import Restart
 from tests.api.night import CLUSTER, RATE_HZ, Night
 from tests.api.situations import situation_of
@@ -119,6 +120,44 @@ def test_pixels_that_were_lost_without_any_alarm_are_told_once():
             assert await losses(night) == [Loss(0, 7)]
             night.world.kill("a")
             night.world.start("a")
+
+    night.run(story)
+
+
+def test_the_pixels_that_two_outages_have_cost_add_up():
+    night = Night()
+
+    async def story():
+        for hits in (7, 0, 5):
+            night.move()
+            night.without_pixels = hits
+            await asyncio.sleep(40)
+        assert (await night.situation()).aftermath.detail == "12 hits have no pixels."
+
+    night.run(story)
+
+
+@pytest.mark.parametrize(("included", "title"), [(100, "Yes"), (99, "Nearly all"), (80, "Not known")])
+@pytest.mark.parametrize(("newer", "age_s", "is_due"), [(10, 0.1, False), (65, 0.1, True), (0, 0.9, True)])
+def test_a_yes_ends_within_a_second_of_the_window_that_lacks_a_frame(included, title, newer, age_s, is_due):
+    whole, last = Coverage(RATE_HZ, RATE_HZ, 1.0), Coverage(included, RATE_HZ, None)
+    windows = [Window(0, 0, RATE_HZ, it, it, 20, 0, 0) for it in (whole, whole, last)]
+    result = make_result(age_s=age_s)
+    result = replace(result, edge=replace(result.edge, coverage=Coverage(200 + included, 300 + newer, None)))
+    assert situation_of((), result, windows=windows).saving.title == (title if is_due else "Yes")
+
+
+def test_a_yes_is_taken_back_between_two_looks():
+    night = Night()
+
+    async def story():
+        for _ in range(10):
+            await asyncio.sleep(10.1)
+            assert (await night.situation()).saving.level == "ok"
+            night.is_publishing = False
+            await asyncio.sleep(1.1)
+            assert (await night.situation()).saving.title == "Not known"
+            night.is_publishing = True
 
     night.run(story)
 

@@ -168,7 +168,7 @@ def test_a_share_that_dips_below_the_level_of_a_warning_has_not_passed():
 def test_rows_of_another_reduction_are_warned_of():
     records = frame_records(FRAMES)
     records.rows["reduction"][::4] = 1
-    assert warnings(records)["reduction"].startswith("1,000 frames")
+    assert warnings(records)["reduction"].startswith("left out: 1,000 frames")
 
 
 def test_a_second_form_shows_in_the_cell_or_among_the_failures():

@@ -24,6 +24,7 @@ SEEDS += [ROWS_FROM + 11]  # A node dies and is retired while its partner is sti
 SEEDS += [7100193]  # Every archive node comes back empty after the edge has repaired archived batches.
 SEEDS += [GATEWAY_SEEDS[1]]  # The gateway fails, and its counter gains.
 SEEDS += [OLD_EPOCH_SEEDS[2]]  # Ledgers start empty while two edge nodes are silent.
+SEEDS += [ROWS_FROM + 500]  # The first screen is watched, and once stayed green after a loss.
 SEEDS += [570011]  # The counter forgets a series whose last frame is never sent.
 
 

@@ -47,11 +47,13 @@ class NodeReport(msgspec.Struct, frozen=True):
         ""  # The release and a digest of its source. Several, with commas, if `count` workers differ.
     )
     machine: str | msgspec.UnsetType = msgspec.UNSET  # Absent for a node that is in no cluster file.
-    alarm_codes: tuple[str, ...] = ()  # One for each alarm. A node of release 0.7.0 gives none.
+    # One for each alarm. Absent if there is none, or the node is of release 0.7.0.
+    alarm_codes: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def coded_alarms(self) -> list[Alarm]:
-        return received_alarms(self.alarms, self.alarm_codes, self.role)
+        codes = () if self.alarm_codes is msgspec.UNSET else self.alarm_codes
+        return received_alarms(self.alarms, codes, self.role)
 
 
 class Instrument(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import math
 from typing import NoReturn
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from beamloop.api.coalesce import Coalescer
@@ -164,7 +165,7 @@ def _staged(
             alarms=alarms,
             keep_disk=entry.keep_disk,
             handed_over=folders,
-            alarm_codes=codes,
+            alarm_codes=codes or UNSET,
         )
     progress = progress or Progress()
     left = {} if progress.left_batches is None else {"drain_left_batches": progress.left_batches}
@@ -175,7 +176,7 @@ def _staged(
 def _report(named: tuple[str, str], health: Health | tuple[Alarm, ...]) -> NodeReport:
     if isinstance(health, tuple):
         alarms, codes = as_sent(health)
-        return NodeReport(*named, "silent", alarms=alarms, alarm_codes=codes)
+        return NodeReport(*named, "silent", alarms=alarms, alarm_codes=codes or UNSET)
     name, role = named
     state: NodeState = "starting" if not health.ready else "ready" if health.active else "standby"
     return NodeReport(
@@ -186,5 +187,5 @@ def _report(named: tuple[str, str], health: Health | tuple[Alarm, ...]) -> NodeR
         health.alarms,
         health.restarts,
         build=health.build,
-        alarm_codes=health.alarm_codes,
+        alarm_codes=health.alarm_codes or UNSET,
     )

@@ -1,8 +1,8 @@
 """A simulated beamline for people to steer. Its truth is a function of the knobs, and it runs until it is stopped.
 
-The beam is at `jet_um` = 12. Less dilution gives more hits, until crystals clump and can no longer be indexed. A
-shorter distance sees finer detail, down to the crystals' own limit. The jet drifts by 16% over half a minute, as
-real ones do.
+The beam is at `jet_um` = 12, and below -43 the jet misses it. Less dilution gives more hits, until crystals clump and
+can no longer be indexed. A shorter distance sees finer detail, down to the crystals' own limit. The jet drifts by 16%
+over half a minute, as real ones do.
 """
 
 import math
@@ -23,6 +23,7 @@ from beamloop.sim.site import Secrets, scenario_nodes, write_site
 from beamloop.sim.stage import Progress, staged
 
 BEAM_UM, JET_WIDTH_UM = 12.0, 7.0
+MISSES_BEYOND_UM = 55.0
 SPEEDS = {"distance_mm": 40.0, "dilution": 30.0, "jet_um": 100.0}  # A second.
 DURATION_S = 7 * 24 * 3600.0
 POOL_BYTES = 32 << 20
@@ -48,8 +49,9 @@ def sample_at(knobs: Knobs) -> Sample:
     crystals_a_shot = 0.5 * overlap / dilution
     hit_prob = -math.expm1(-crystals_a_shot)
     unclumped = 1 / (1 + (1.4 / dilution) ** 5)
+    meets_beam = abs(float(knobs["jet_um"]) - BEAM_UM) <= MISSES_BEYOND_UM
     return Sample(
-        hit_prob=hit_prob,
+        hit_prob=hit_prob * meets_beam,
         wander_sigma=0.05,
         slow_sigma=0.16,
         slow_tau_s=29.0,
@@ -57,7 +59,7 @@ def sample_at(knobs: Knobs) -> Sample:
         index_ok=(0.8 * unclumped, 0.6 * unclumped),
         cell_spread=0.002,
         background_photons=0.1,
-        solvent_ring_photons=0.3 + 0.3 * overlap,
+        solvent_ring_photons=(0.3 + 0.3 * overlap) * meets_beam,
     )
 
 

@@ -11,6 +11,7 @@ from typing import IO, Any, Literal, NamedTuple, Self, TypeVar
 import msgspec
 import numpy as np
 
+from beamloop.api.conditions.documents import Situation
 from beamloop.model.commands import Decision
 from beamloop.model.results import Result
 from beamloop.net.health import Health
@@ -55,6 +56,24 @@ class Seen(msgspec.Struct, frozen=True):
     viewer: str  # "steady" and "reconnecting" are local; "remote" is beyond the link.
     t: float
     result: Result
+
+
+class Screen(msgspec.Struct, frozen=True):
+    """screens.jsonl: the top of the dashboard, as each API process gave it when asked at `t`."""
+
+    api: str
+    t: float
+    saving: str = ""  # The level of the answer on saving. Empty if the process gave none.
+    answer: str = ""
+    conditions: tuple[str, ...] = ()  # The codes of those that are no mere information.
+    aftermath: str = ""
+
+    @classmethod
+    def of(cls, api: str, t: float, it: Situation) -> Self:
+        codes = tuple(condition.code for condition in it.conditions if condition.severity != "info")
+        return cls(
+            api, t, it.saving.level, it.saving.title, codes, it.aftermath.detail if it.aftermath else ""
+        )
 
 
 class Tried(msgspec.Struct, frozen=True):
@@ -124,7 +143,7 @@ class Reported(msgspec.Struct, frozen=True):
     health: Health | None
 
 
-Line = Seen | Tried | Actuation | Moved | Tuned | Decision | Faulted | Crash | Reported
+Line = Seen | Screen | Tried | Actuation | Moved | Tuned | Decision | Faulted | Crash | Reported
 L = TypeVar("L", bound=Line)
 LINE_FILES = (
     "results",
@@ -137,6 +156,7 @@ LINE_FILES = (
     "faults",
     "crashes",
     "health",
+    "screens",
 )
 
 

@@ -655,6 +655,8 @@ class Checks(Part, frozen=True):
     """The least share of the frames that must be saved."""
     backfill_complete: bool = True
     """Whether every hit must have an outcome by the end."""
+    loss_told: bool = False
+    """Whether the dashboard must tell the whole loss in the end. The drill then lasts 10 s longer."""
 
 
 class Scenario(Part, frozen=True):

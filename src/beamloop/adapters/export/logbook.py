@@ -33,7 +33,8 @@ async def read_logbook(snapshot: Snapshot) -> list[Entry] | None:
     entries = max(scans, key=_progress, default={}) | dict(snapshot.witnessed)
     await (commands := CommandEntries()).take(entries)
     conditions = of_conditions(events_among(entries), ongoing_among(entries))
-    return in_order(commands.entries(of_turns_by_hand(snapshot.results.values())), conditions)
+    results = snapshot.results.values()
+    return in_order(commands.entries(of_turns_by_hand(results), results), conditions)
 
 
 def _progress(entries: dict[str, bytes]) -> tuple[int, int, int]:

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from beamloop.api.conditions.catalogue import KINDS, NO_ANSWER, OUTAGE
-from beamloop.api.conditions.causes import Look
+from beamloop.api.conditions.causes import KEEPING_UP, LEAST_DROPPED, Look
 from beamloop.api.conditions.documents import Answer, Condition, Event, Loss
 from beamloop.model.alarms import Code
 
@@ -14,7 +14,8 @@ def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look
     worst = next((code for code, kind in KINDS.items() if kind.saving and code in (*causes, *lasting)), None)
     if worst and worst not in lasting and not any(KINDS[it].severity == "critical" for it in lasting):
         return Answer("warning", "Not known", f"This has just been seen: {KINDS[worst].title.lower()}.")
-    if risk := next((it for it in conditions if KINDS[it.code].saving), None):
+    doubt, risk = doubt_in(look), next((it for it in conditions if KINDS[it.code].saving), None)
+    if risk and (risk.severity == "critical" or not doubt):
         times_s = [
             node.gauges["disk_time_left_s"]
             for node in look.nodes
@@ -25,15 +26,34 @@ def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look
         if risk.code == "disk_filling" and times_s:
             title = f"Yes, but a disk is full in about {max(round(min(times_s) / 60), 1)} min"
         return Answer("critical" if risk.severity == "critical" else "warning", title, risk.data)
-    if not look.is_saving:
-        return Answer("warning", "No frames are arriving", "The frames that came earlier are safe.")
-    if look.has_lost_lately and look.absent_share:
-        return Answer("warning", "Nearly all", "A few frames never arrive. The results list them as missing.")
-    if not look.shows_saving:
-        return Answer("warning", "Not known", "No fresh count shows that the newest frames are saved.")
+    if doubt:
+        return doubt
     if any(it.code == "one_disk" for it in conditions):
         return Answer("ok", "Yes, on one disk", "Two nodes keep a copy of each frame, but they share a disk.")
     return Answer("ok", "Yes", "Two nodes keep a copy of each frame.")
+
+
+def doubt_in(look: Look) -> Answer | None:
+    """What stands against a Yes in the counts alone."""
+    if not look.shows_saving:
+        if look.saved_share >= KEEPING_UP:
+            return Answer(
+                "warning",
+                "Not known",
+                "Edge nodes are saving, but no fresh count shows that they get every frame.",
+            )
+        if look.is_saving:
+            return Answer("warning", "Not known", "No fresh count shows that the newest frames are saved.")
+        return Answer("warning", "No frames are arriving", "The edge nodes have had none for some seconds.")
+    if (share := look.overdue_share) >= LEAST_DROPPED:
+        return Answer(
+            "warning", "Not known", f"{share:.0%} of the last seconds' frames have not arrived yet."
+        )
+    return (
+        Answer("warning", "Nearly all", "A few of the last seconds' frames have not arrived.")
+        if share
+        else None
+    )
 
 
 def action_answer(conditions: Sequence[Condition]) -> Answer:
@@ -45,15 +65,17 @@ def action_answer(conditions: Sequence[Condition]) -> Answer:
     return Answer(worst.severity, f"{opening} {worst.title}", " ".join([*silent, worst.action]))
 
 
-def aftermath_of(events: Sequence[Event], *, is_at_risk: bool) -> Answer | None:
-    """Good news of an earlier outage is held back while data are at risk again."""
+def aftermath_of(events: Sequence[Event], without_pixels: int, *, is_at_risk: bool) -> Answer | None:
+    """Good news of an earlier outage is held back while data are at risk again.
+
+    Outages in one epoch count the same hits, so `without_pixels` gives their total, as far as it is known.
+    """
     losses = [event.loss for event in events if event.code == OUTAGE]
     if not losses:
         return None
     title = f"Earlier, saving was at risk {'once' if len(losses) == 1 else f'{len(losses):,} times'}."
     known = [loss for loss in losses if loss]
-    # Several outages may have touched one epoch, and then count the same hits.
-    without_pixels = max((it.hits_without_pixels for it in known), default=0)
+    without_pixels = max([without_pixels, *(it.hits_without_pixels for it in known)])
     total = Loss(sum(it.frames for it in known), without_pixels, any(it.uncounted for it in known))
     if total != Loss(0, 0):
         return Answer("warning", title, loss_text(total))

@@ -12,6 +12,8 @@ from beamloop.model.results import Result, Window
 
 NOW_WINDOWS = 2  # Say whether there is beam and a jet.
 SETTLED_S, JUDGED_S = 2.0, 3.0  # Frames have so long to be saved. Then those of so many seconds are judged.
+# A window is judged so long after its end, so no Yes lasts for 2 s after a frame is lost.
+DUE_AFTER_S, REARMED_WITHIN_S = 0.7, 1.7
 LEAST_DROPPED = 0.01  # Of those frames.
 KEEPING_UP = 0.9  # Of the frame rate.
 NO_HITS_WINDOWS, NO_HITS_FRAMES = 30, 1000
@@ -28,7 +30,6 @@ class Look(NamedTuple):
     saved_share: float = 1.0  # Of the frame rate: what the edge nodes have saved in the last seconds.
     has_jet: bool = True  # A chip has empty parts, which are no fault.
     window_frames: int = 100  # In a whole window.
-    has_lost_lately: bool = False  # Frames have gone missing in the last seconds.
     unchanged_alarms: frozenset[str] = frozenset()  # Word for word, over the last seconds.
 
     @property
@@ -49,19 +50,32 @@ class Look(NamedTuple):
 
     @property
     def shows_saving(self) -> bool:
-        """Whether counts show that the newest frames are saved. A series that has just ended has no newer ones."""
-        result = self.result
-        is_whole = result is not None and result.edge.coverage.fraction == 1
-        return self.is_fresh or self.saved_share >= KEEPING_UP or (is_whole and self.is_saving)
+        """Whether counts are fresh. A series that has just ended has no newer frames, unless the next has begun."""
+        edge = self.result.edge if self.result else None
+        return self.is_fresh or bool(edge and edge.coverage.fraction == 1 and edge.age_s < REARMED_WITHIN_S)
+
+    @property
+    def overdue_share(self) -> float:
+        """Of the last seconds' frames that would normally be saved by now. It is the first sign of a loss."""
+        if not (result := self.result):
+            return 0.0
+        rate_hz = result.rate_hz or self.window_frames
+        unfinished = result.edge.coverage.captured % self.window_frames * (result.state == "open")
+        due_frames = (DUE_AFTER_S - result.edge.age_s) * rate_hz - unfinished
+        return self._absent_share(due_frames, (SETTLED_S + JUDGED_S) * self.window_frames)
 
     @property
     def absent_share(self) -> float:
         """Of the newest frames that have had time to be saved. Windows are short while moves follow each other."""
+        return self._absent_share(SETTLED_S * self.window_frames, JUDGED_S * self.window_frames)
+
+    def _absent_share(self, skipped: float, judged: float) -> float:
+        """Of about `judged` frames before the newest `skipped`, in whole windows."""
         newer = captured = included = 0
         for window in reversed(self.windows):
-            if newer < SETTLED_S * self.window_frames:
+            if newer < skipped:
                 newer += window.edge.captured
-            elif captured < JUDGED_S * self.window_frames:
+            elif captured < judged:
                 captured, included = captured + window.edge.captured, included + window.edge.included
         return 1 - included / captured if captured else 0.0
 

@@ -4,11 +4,11 @@ The gaps of an epoch add up to its `edge.missing`, so every process finds the sa
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
-from beamloop.api.conditions.documents import Loss, Place
+from beamloop.api.conditions.documents import Loss, Place, Span
 from beamloop.api.result_index import ResultIndex
 from beamloop.ledger.publishing.published import decode_result
 from beamloop.model.clock_time import unix_time_of
@@ -91,6 +91,13 @@ class Gaps:
             sum(it.hits_without_pixels for it in epochs),
             uncounted=any(leap for leap, _ in gaps),  # Most numbers of a leap never had a frame.
         )
+
+    def hits_without_pixels_in(self, spans: Iterable[Span]) -> int:
+        """Several spans may touch one epoch, which counts once."""
+        touched = {
+            number for it in spans if it.start and it.end for number in range(it.start[0], it.end[0] + 1)
+        }
+        return sum(self._epochs[it].hits_without_pixels for it in touched & self._epochs.keys())
 
     def has_all_in(self, start: Place, end: Place) -> bool:
         """Whether the results show that each of these frames is saved."""

@@ -28,10 +28,9 @@ class Losses:
     def __init__(self, gaps: Gaps, past: Past) -> None:
         self._gaps, self._past = gaps, past
 
-    def follow(self, current: Result, unix_s: float, *, is_up_to_date: bool) -> bool:
-        """Returns whether frames have gone missing. `is_up_to_date`: the result has every frame captured so far."""
-        news = self._gaps.follow(current)
-        self._take_in(news, unix_s)
+    def follow(self, current: Result, unix_s: float, *, is_up_to_date: bool) -> None:
+        """`is_up_to_date`: the result has every frame captured so far."""
+        self._take_in(self._gaps.follow(current), unix_s)
         self._join_neighbours()
         for outage in self._past.joined:
             if span := outage.event.span:
@@ -41,7 +40,6 @@ class Losses:
                 if event.loss != outage.event.loss:
                     log.info("After the outage: %s", loss_text(event.loss), extra={"condition": OUTAGE})
                 self._past.revise(outage, event)
-        return bool(news)
 
     def _ended(self, span: Span, current: Result) -> Span:
         """The detector's counter tells what nobody saw, but only within one run that is still going on."""

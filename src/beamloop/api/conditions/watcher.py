@@ -13,11 +13,11 @@ from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
-from beamloop.api.conditions.answers import action_answer, aftermath_of, saving_answer
+from beamloop.api.conditions.answers import action_answer, aftermath_of, doubt_in, saving_answer
 from beamloop.api.conditions.catalogue import DATA_LOST, KINDS
 from beamloop.api.conditions.causes import Look, causes_in
 from beamloop.api.conditions.counts import Totals, newest_windows
-from beamloop.api.conditions.documents import Condition, Event, Place, Situation
+from beamloop.api.conditions.documents import Answer, Condition, Event, Place, Situation
 from beamloop.api.conditions.gaps import Gaps, frontier
 from beamloop.api.conditions.losses import Losses
 from beamloop.api.conditions.past import Past
@@ -35,7 +35,7 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
-GOOD_FOR_S = 4.0
+GOOD_FOR_S, DOUBT_GOOD_FOR_S = 4.0, 0.1
 TREND_LOOKS = 4  # Say whether frames are being captured and saved.
 DISK_LOOKS = 60
 NOTICED_WITHIN_LOOKS = 8  # Frames may have been lost for so long before a condition began.
@@ -66,13 +66,13 @@ class Watcher:
         self._saved_by_node: dict[str, float] = {}
         self._trend = deque[_Counted](maxlen=TREND_LOOKS)
         self._disk_times_s = deque[float](maxlen=DISK_LOOKS)
-        self._losses = Losses(Gaps(feed.recent, self._rate_hz), self.past)
+        self._gaps = Gaps(feed.recent, self._rate_hz)
+        self._losses = Losses(self._gaps, self.past)
         self._frontiers = deque[Place](maxlen=NOTICED_WITHIN_LOOKS)
         self._idle_at: Place = 0, 0  # The frames before the detector's last rest say nothing about now.
         self._version = math.inf  # Of the result at the last look.
-        self._lost_s = (
-            self._died_unix_s
-        ) = -math.inf  # When frames last went missing, and a node was seen dead.
+        self._died_unix_s = -math.inf  # When a node was last seen dead.
+        self._doubt: tuple[float, Answer | None] = -math.inf, None  # With when it was worked out.
         self._last_look, self._causes = Look((), None), set[str]()
         self._losses_said = frozenset[str]()  # At the last look that had any.
         self._situation: Situation | None = None
@@ -87,7 +87,17 @@ class Watcher:
             except TimeoutError:
                 raise Unreachable("This API process has not managed to look at the nodes lately.") from None
         self._situation = self._situation or self._summed_up()
+        if self._situation.saving.level == "ok" and (doubt := self._doubt_now()):
+            return replace(self._situation, saving=doubt)
         return self._situation
+
+    def _doubt_now(self) -> Answer | None:
+        """A Yes cannot wait for the next look to be taken back."""
+        if self._host.now() > self._doubt[0] + DOUBT_GOOD_FOR_S:
+            result = self._feed.held()
+            windows = newest_windows(self._feed.recent, result, WINDOWS_READ, self._idle_at) if result else []
+            self._doubt = self._host.now(), doubt_in(self._last_look._replace(result=result, windows=windows))
+        return self._doubt[1]
 
     def acknowledge(self, until_unix_s: float) -> None:
         self.past.acknowledge(until_unix_s)
@@ -131,7 +141,6 @@ class Watcher:
             saved_share=(last.saved - first.saved) / expected if expected else 0.0,
             has_jet=self._has_jet,
             window_frames=Grid.at(self._rate_hz).window_frames,
-            has_lost_lately=last.at_s < self._lost_s + GOOD_FOR_S,
             unchanged_alarms=first.alarms & alarms if len(self._trend) > 1 else frozenset(),
         )
         if result and (look.is_fresh or last.captured > first.captured):
@@ -168,8 +177,7 @@ class Watcher:
             # While the detector rests, only an agent and a ledger that are at work show that no frame is untold.
             rests = look.result.state != "open" and look.result.version > self._version
             is_up_to_date = look.is_fresh or (rests and "control_down" not in causes)
-            if self._losses.follow(look.result, unix_s, is_up_to_date=is_up_to_date):
-                self._lost_s = self._host.now()
+            self._losses.follow(look.result, unix_s, is_up_to_date=is_up_to_date)
             self._version = look.result.version
         self._last_look, self._causes = look, set(causes)
         self._losses_said = look.losses or self._losses_said
@@ -195,12 +203,13 @@ class Watcher:
         past = [it.event for it in self.past.joined if not self.past.is_acknowledged(it)]
         past = [it for it in past if not self._tracker.goes_on(it)]
         past.sort(key=lambda it: -it.until_unix_s)
+        without_pixels = self._gaps.hits_without_pixels_in(it.span for it in past if it.span)
         return Situation(
             saving_answer(urgent, causes, self._last_look),
             action_answer(conditions),
             conditions,
             tuple(past[:PAST_SHOWN]),
-            aftermath_of(past, is_at_risk=bool(self._tracker.outage or lost)),
+            aftermath_of(past, without_pixels, is_at_risk=bool(self._tracker.outage or lost)),
             min(self._disk_times_s, default=None),
         )
 

@@ -3,8 +3,10 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from beamloop.api.logbook.entries import Entry, time_of
 from beamloop.api.wording.wording import clock_time, epochs_text, knob_value
@@ -14,9 +16,11 @@ from beamloop.control.epoch_pages import unpacked_lines
 from beamloop.control.store import Store
 from beamloop.control.unknown_fields import decode_stored
 from beamloop.model.commands import Decision
+from beamloop.model.results import Result
 from beamloop.model.trials import trial_behind, tune_behind
 
 PREFIXES = (steering.BUCKET_PREFIX, steering.PREFIX)
+_NOTHING_STOPPED = "Sent Stop, when nothing was moving."
 
 
 @dataclass
@@ -31,18 +35,34 @@ class _Trial:
 
 
 class CommandEntries:
-    """Decisions may come in any order, and again. A rejected one is left out, and a trial's moves share one entry."""
+    """Decisions may come in any order, and again. A trial's moves share one entry.
+
+    A rejected command is left out, but for a stop that found nothing moving.
+    """
 
     def __init__(self) -> None:
         self._plain: dict[int, Entry] = {}  # By the decision's number.
         self._moved_from: dict[int, int] = {}  # By the same number: the epoch that a move has ended.
+        self._halts: dict[
+            int, str
+        ] = {}  # By the same number: the id of a stop, or of a move that was stopped.
         self._trials: dict[str, _Trial] = {}
         self._highest = 0
         self._turn = asyncio.Lock()
 
-    def entries(self, turns: Mapping[int, Entry] | None = None) -> list[Entry]:
-        """In the order of the decisions. The `turns` by hand, by their epochs, go between the right moves."""
+    def entries(
+        self, turns: Mapping[int, Entry] | None = None, results: Iterable[Result] = ()
+    ) -> list[Entry]:
+        """In the order of the decisions. The `turns` by hand, by their epochs, go between the right moves.
+
+        The `results` say where the knobs came to rest after a stop.
+        """
         found = self._plain | {trial.first.number: trial.entry() for trial in self._trials.values()}
+        steady = sorted((it for it in results if it.kind == "steady"), key=lambda it: -it.epoch)
+        settings = {it.cause: it.setting for it in steady}
+        for number, command in self._halts.items():
+            if setting := settings.get(command):
+                found[number] = replace(found[number], text=f"{found[number].text} That left {_at(setting)}.")
         moved_from = self._moved_from | {
             it.first.number: it.first.command.epoch for it in self._trials.values()
         }
@@ -87,12 +107,17 @@ class CommandEntries:
             self._moved_from = {
                 number: it for number, it in self._moved_from.items() if number in self._plain
             }
+            self._halts = {number: it for number, it in self._halts.items() if number in self._plain}
             self._trials = dict(sorted(self._trials.items(), key=lambda it: it[1].last.number)[-kept:])
 
     def _add(self, decision: Decision) -> None:
         command, number = decision.command, decision.number
         self._highest = max(self._highest, number)
         if decision.state == "rejected":
+            if decision.reply.code == "nothing_moves" and not trial_behind(command.id):
+                self._plain[number] = Entry(
+                    decision.unix_s, "change", _NOTHING_STOPPED, command.by, command.note
+                )
             return
         if trial_id := trial_behind(command.id):
             if decision.targets:
@@ -105,6 +130,8 @@ class CommandEntries:
             text = f"{_change(decision)}. {decision.failure}".strip()
             why = command.leave_out.note if command.leave_out else command.note
             self._plain[number] = Entry(decision.unix_s, "change", text, command.by, why)
+            if command.stop or decision.failure_code == "stopped":
+                self._halts[number] = command.id
             if command.set or command.step:
                 self._moved_from[number] = command.epoch
 
@@ -124,6 +151,10 @@ def _change(decision: Decision) -> str:
     if decision.targets.keys() == {RELOAD}:
         return "Had the edge nodes load their edited files"
     return f"Set {_targets(decision)}"
+
+
+def _at(setting: Mapping[str, float | str]) -> str:
+    return ", ".join(f"{knob} at {knob_value(value)}" for knob, value in setting.items())
 
 
 def _targets(decision: Decision) -> str:

@@ -25,13 +25,10 @@ def add_logbook_routes(routes: Routes, services: Services) -> None:
             await (commands := CommandEntries()).take(await services.store.scan(*PREFIXES))
         ongoing = [as_event(it, 0.0) for it in (await services.watcher.situation()).conditions]
         conditions = of_conditions(services.watcher.past.events[-last:], ongoing)
-        results = services.feed.recent
-        by_hand, old_before = (
-            of_turns_by_hand(results.values()),
-            services.feed.head.old_before if results else 0,
-        )
+        results = list(services.feed.recent.values())
+        by_hand, old_before = of_turns_by_hand(results), services.feed.head.old_before if results else 0
         by_hand = await old_turns.before(old_before) | by_hand
-        return msgspec.json.encode(in_order(commands.entries(by_hand), conditions)[-last:])
+        return msgspec.json.encode(in_order(commands.entries(by_hand, results), conditions)[-last:])
 
     @routes.get("/logbook", list[Entry])
     async def logbook(last: Count = 50) -> Response:

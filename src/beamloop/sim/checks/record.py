@@ -14,6 +14,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.model.records import Table
+from beamloop.sim.record import Screen, read_lines
 
 Json = dict[str, Any]
 Keys = npt.NDArray[np.int64]
@@ -44,6 +45,7 @@ class Record:
     tunes: list[Json] = field(default_factory=list)
     moves: list[Json] = field(default_factory=list)  # Also those by hand.
     tune_commands: list[Json] = field(default_factory=list)  # The cluster's `Decision` on each.
+    screens: list[Screen] = field(default_factory=list)  # In order of time.
 
     def __post_init__(self) -> None:
         keys = identity(self.truth["run"], self.truth["frame"])
@@ -71,6 +73,7 @@ class Record:
             tunes=lines("tunes") if (folder / "tunes.jsonl").exists() else [],
             tune_commands=lines("tune_commands") if (folder / "tune_commands.jsonl").exists() else [],
             moves=lines("moves") if (folder / "moves.jsonl").exists() else [],
+            screens=read_lines(folder, "screens", Screen) if (folder / "screens.jsonl").exists() else [],
         )
 
     @cached_property

@@ -12,6 +12,7 @@ from beamloop.sim.checks.check import Check
 from beamloop.sim.checks.counting import check_counting
 from beamloop.sim.checks.coverage import check_coverage
 from beamloop.sim.checks.expectations import Timing, check_expectations
+from beamloop.sim.checks.first_screen import check_first_screen
 from beamloop.sim.checks.freshness import capture_to_viewer_s, check_freshness
 from beamloop.sim.checks.page import render_page
 from beamloop.sim.checks.record import Record
@@ -45,6 +46,7 @@ def judge(scenario: Scenario, record: Record, more: Iterable[Check] = ()) -> Rep
         *check_counting(scenario, record),
         *check_coverage(record),
         *check_freshness(scenario, record),
+        *check_first_screen(record, loss_told=scenario.checks.loss_told),
         *check_steering(record),
         *check_tunes(scenario, record),
         *check_expectations(scenario, record, timings, so_far),

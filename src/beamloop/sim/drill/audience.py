@@ -8,7 +8,7 @@ from beamloop.net.access import credentials_of
 from beamloop.sim.drill.crowd import VIEWERS_A_PROCESS, Orders
 from beamloop.sim.drill.cue import Cue
 from beamloop.sim.drill.http import Api
-from beamloop.sim.drill.viewers import Historian, Recorder
+from beamloop.sim.drill.viewers import Historian, Recorder, record_screen
 from beamloop.sim.launch import Rig
 from beamloop.sim.launch.conditions import tell
 from beamloop.sim.scenario import Event
@@ -34,6 +34,8 @@ class Audience:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.steady.run(random))
             tasks.create_task(self.historian.run())
+            for api in self.apis:
+                tasks.create_task(record_screen(api, cue.now_s, cue.journal))
             restless = Recorder("reconnecting", self.apis[::-1], cue.now_s, cue.journal)
             tasks.create_task(restless.run(random, RECONNECT_MEAN_S))
             if self._scenario.viewers.remote_share:

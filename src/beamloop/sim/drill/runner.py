@@ -14,6 +14,7 @@ import msgspec
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError
 from beamloop.model.results import Result
+from beamloop.sim.checks.first_screen import TOLD_WITHIN_S
 from beamloop.sim.drill.audience import Audience
 from beamloop.sim.drill.clients import Clients
 from beamloop.sim.drill.cue import Cue
@@ -111,6 +112,7 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
             running = [tasks.create_task(part.run()) for part in parts if part]
             await _wait_for_end(cue, audience, watch, faults, progress)
             await _dismiss_lanes(cue)
+            await asyncio.sleep(TOLD_WITHIN_S * cue.scenario.checks.loss_told)
             await record_tune_commands(cue, audience.apis)
             for task in running:
                 task.cancel()

@@ -9,11 +9,13 @@ from random import Random
 
 import msgspec
 
+from beamloop.api.conditions.documents import Situation
 from beamloop.api.held import StreamClock, aged
 from beamloop.errors import Unreachable
 from beamloop.model.results import STALE_AFTER_S, Result
+from beamloop.sim.checks.first_screen import GREEN_FOR_S, LOOK_EVERY_S
 from beamloop.sim.drill.http import Api, Session
-from beamloop.sim.record import Journal, Seen
+from beamloop.sim.record import Journal, Screen, Seen
 
 SILENCE_S = 0.5  # Two of the server's keep-alives. Then another API process is tried.
 RETRY_PAUSE_S = 0.02
@@ -82,6 +84,18 @@ class Recorder:
         if self.held:
             turned_s = min(self._stale_at_s, self._now_s())  # A timer can also run a millisecond early.
             self._hold(aged(self.held, STALE_AFTER_S - self.held.edge.age_s + 0.001), turned_s)
+
+
+async def record_screen(api: Api, now_s: Callable[[], float], journal: Journal) -> None:
+    with closing(Session(api)) as session:
+        while True:
+            screen = Screen(api.address, asked_s := now_s())
+            with suppress(Unreachable):
+                status, body = await session.request("conditions", GREEN_FOR_S)
+                if status == 200:
+                    screen = Screen.of(api.address, asked_s, msgspec.json.decode(body, type=Situation))
+            journal.write("screens", screen)
+            await asyncio.sleep(LOOK_EVERY_S)
 
 
 class Historian:

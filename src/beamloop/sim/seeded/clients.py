@@ -19,6 +19,7 @@ from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.sim.checks.record import Json
+from beamloop.sim.seeded.screens import Screens, has_screens
 from beamloop.sim.virtual import World
 
 
@@ -28,6 +29,7 @@ class Clients:
         self.commands: list[Json] = []
         self.epoch = 0  # The newest that any viewer has seen.
         self._world, self._cluster = world, cluster
+        self.screens = Screens(world) if has_screens(world.seed) else None
         self.feeds: dict[str, Feed] = {}
         self._stale_timers: dict[str, asyncio.TimerHandle] = {}
 
@@ -38,7 +40,9 @@ class Clients:
             # The stored format is raised only once every API process has said that it knows the new one.
             answer_health(router := Router(), Health)
             try:
-                async with host.listen(node.health_address, router):
+                async with host.listen(node.health_address, router), asyncio.TaskGroup() as tasks:
+                    if self.screens:
+                        tasks.create_task(self.screens.run(host, cluster, store, self.feeds[node.name]))
                     await self.feeds[node.name].run()
             finally:
                 del self.feeds[node.name]

@@ -27,6 +27,7 @@ from beamloop.net.host import Disk, Host
 from beamloop.sim import scenario
 from beamloop.sim.checks import Record, Report, judge
 from beamloop.sim.checks.check import breaches
+from beamloop.sim.checks.first_screen import TOLD_WITHIN_S
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
 from beamloop.sim.seeded.blindness import Blindness
@@ -170,6 +171,7 @@ class _Run:
             gains=self._gateway.gains,
             leaps=detector.leaps(),
             cell_withheld=self._cluster.indexing.cell is None,
+            screens=clients.screens.seen if clients.screens else [],
         )
         script = scenario.Scenario(
             duration_s=record.end_t or 1.0,
@@ -179,7 +181,7 @@ class _Run:
                 readback_lag_s=instrument.readback_lag_s, counter_lag_s=instrument.counter_lag_s
             ),
             setting=detector.knobs.settings(),
-            checks=scenario.Checks(min_fresh_share=0.0, min_saved_share=0.0),
+            checks=scenario.Checks(min_fresh_share=0.0, min_saved_share=0.0, loss_told=True),
         )
         early = (
             f"version {line['result']['version']} was shown at {line['t']:.3f} s"
@@ -277,6 +279,8 @@ class _Run:
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)
         await self._within(DRAIN_S, "a stored mask never had two copies", self._geometries.stored_twice)
+        if clients.screens:
+            await asyncio.sleep(TOLD_WITHIN_S)
         with suppress(Unreachable):
             await self._sources.read_alarms()
             return await clients.final()

@@ -5,12 +5,14 @@ import { byId, clockTime, count, element, setText } from "./page.js";
 import { askForToken, get, now, post } from "./server.js";
 
 const UNKNOWN_AFTER_S = 6;
+const YES_LASTS_S = 1.5;
 const PAST_SHOWN = 4;
 const MARKS = { ok: "✓", info: "•", warning: "⚠", critical: "✕", unknown: "?" };
 const OUT_OF_TOUCH = {
   saving: { level: "unknown", title: "Not known", detail: "This page has lost contact with beamloop. Saving does not need the page, so it may well go on." },
   action: { level: "warning", title: "Yes. This page has lost contact with beamloop", detail: "Check this computer's network, or open the page on another control machine." },
 };
+const NO_NEWS = { level: "unknown", title: "Not known", detail: "This page is waiting for news from beamloop." };
 
 let situation = null;
 let heardAt = now();
@@ -45,7 +47,7 @@ export function showConditions() {
   const { saving, action, aftermath, conditions = [] } = isUnknown ? OUT_OF_TOUCH : situation;
   const others = conditions.filter(({ severity }) => severity !== "info").length - 1;
   byId("no-sample").hidden = !conditions.some(({ code }) => code === "jet_off" || code === "no_beam");
-  showAnswer("saving", saving);
+  showAnswer("saving", saving.level === "ok" && now() > heardAt + YES_LASTS_S ? NO_NEWS : saving);
   showAnswer("action", action);
   setText("aftermath", aftermath ? `${aftermath.title} ${aftermath.detail}` : "", aftermath?.level ?? "");
   setText("other-conditions", others > 0 ? `${others} more below` : "");

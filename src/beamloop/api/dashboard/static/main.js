@@ -165,7 +165,7 @@ every(1, dated("#epochs, #knob-charts, #timeline", refreshEpochs));
 every(1, dated("#best, #use-best, #insight", refreshSummary));
 every(1, dated("#user-metrics", refreshUserMetrics));
 every(1, dated(".strip", refreshStrips));
-every(1, refreshConditions);
+every(0.4, refreshConditions);
 every(2, refreshNodes);
 every(0.5, refreshLogbook);
 every(0.5, refreshGlimpse);
