@@ -104,6 +104,18 @@ def test_on_loopback_whoever_is_not_known_as_the_owner_needs_a_token(
                 assert http.post("/api/v1/commands", content=COMMAND, headers=headers).status_code == status
 
 
+def test_without_credentials_or_the_kernels_word_only_the_owners_client_can_steer(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setattr("beamloop.net.trust.local_user._user_of", lambda *_: None)
+    monkeypatch.setattr("beamloop.net.trust.local_user.kernel_tells_users", lambda: False)
+    with Beamline(tmp_path) as beamline:
+        url = beamline.ready().urls[0]
+        assert httpx.post(f"{url}/api/v1/commands", content=COMMAND, headers=JSON).status_code == 401
+        assert not beamline.received
+        with beamloop.connect(url) as owner:
+            assert owner.steer(jet_um=1).status == "accepted"
+
+
 def test_off_loopback_without_credentials_it_does_not_start(monkeypatch):
     monkeypatch.setattr("beamloop.api.node.is_loopback", lambda _: False)
     nodes = [Node("api", "api", free_address()), Node("store", "store", "127.0.0.1:2")]

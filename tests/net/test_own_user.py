@@ -57,6 +57,7 @@ def test_root_sends_only_to_the_user_whose_cluster_it_is(monkeypatch, tmp_path, 
 
 def test_up_makes_a_secret_where_the_kernel_cannot_tell_users_apart(monkeypatch, tmp_path):
     monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: None)
+    monkeypatch.setenv("HOME", str(tmp_path))
     write_whole(Bench().cluster, path := tmp_path / "cluster.toml")
     cluster = read_cluster(path)
     monkeypatch.setattr(local_user, "kernel_tells_users", lambda: True)

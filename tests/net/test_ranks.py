@@ -5,6 +5,7 @@ import pkgutil
 import shutil
 import socket
 from contextlib import closing
+from contextvars import ContextVar
 from types import SimpleNamespace
 
 import pytest
@@ -23,8 +24,9 @@ from beamloop.model.commands import Command
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.real import RealHost
 from beamloop.net.tokens import add_lane_secret
-from beamloop.net.trust import local_user
+from beamloop.net.trust import handshake, local_user
 from beamloop.net.trust.credentials import Credentials, make_credentials
+from beamloop.net.trust.own_secret import own_secret
 from beamloop.net.trust.ranks import Trust, least_rank
 from beamloop.net.wire import _TYPES
 from beamloop.refine.protocol import OfferSlots
@@ -138,13 +140,27 @@ def test_without_credentials_a_node_admits_only_its_own_user(monkeypatch):
     assert uvloop.run(answered(*story)) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Without a secret or the kernel's word, nothing tells the owner from others."
-)
-def test_without_credentials_nobody_unknown_is_admitted(monkeypatch):
+@pytest.mark.parametrize(("user", "count"), [("owner", len(ASKS)), ("another", 0)])
+def test_without_credentials_nobody_unknown_is_admitted(monkeypatch, tmp_path, user, count):
+    def secret_at_home():
+        (home := tmp_path / whose.get()).mkdir(exist_ok=True)
+        monkeypatch.setenv("HOME", str(home))
+        return own_secret()
+
+    class Client(RealHost):
+        async def connect(self, *arguments, **options):
+            before = whose.set(user)
+            try:
+                return await super().connect(*arguments, **options)
+            finally:
+                whose.reset(before)
+
+    whose = ContextVar("whose", default="owner")
     monkeypatch.setattr(local_user, "_user_of", lambda *_: None)
     monkeypatch.setattr(local_user, "kernel_tells_users", lambda: False)
-    assert uvloop.run(answered(RealHost("a"), RealHost("b"), next(free_addresses()))) == 0
+    monkeypatch.setattr(handshake, "own_secret", secret_at_home)
+    assert secret_at_home() and (tmp_path / "owner/.beamloop-secret").stat().st_mode & 0o077 == 0
+    assert uvloop.run(answered(RealHost("a"), Client("b"), next(free_addresses()))) == count
 
 
 @needs_users

@@ -54,9 +54,9 @@ class Guard:
             await self._app(scope, receive, send)
 
     def _is_owner(self, scope: Scope) -> bool:
-        if not scope["client"] or (self._tokens and not kernel_tells_users()):
-            return False
-        return is_own_user(scope["client"], scope["server"])
+        return (
+            bool(scope["client"]) and kernel_tells_users() and is_own_user(scope["client"], scope["server"])
+        )
 
     def _refusal(self, scope: Scope, headers: Headers) -> Response | None:
         host, steering = headers.get("host", ""), scope["method"] not in _READS

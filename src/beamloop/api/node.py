@@ -20,7 +20,7 @@ from beamloop.net.host import Host
 from beamloop.net.tokens import keep_token_files_current, tokens_of
 from beamloop.net.transport.sockets import is_loopback, listening_socket
 from beamloop.net.trust.credentials import Credentials
-from beamloop.net.trust.local_user import kernel_tells_users
+from beamloop.net.trust.own_secret import own_token
 
 log = logging.getLogger(__name__)
 
@@ -34,11 +34,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     with listening_socket(node.address) as listener, closing(ShotRoutes(services)) as shots:
         loopback = is_loopback(listener)
         tls = None if loopback else _required_credentials(cluster, node)
-        guard = Guard(make_app(services, trials, live, shots), tokens := _tokens(cluster, loopback), loopback)
-        if loopback and not tokens and not kernel_tells_users():
-            log.warning(
-                "This kernel does not say who holds a connection, so every user of the machine can steer."
-            )
+        guard = Guard(make_app(services, trials, live, shots), _tokens(cluster, loopback), loopback)
         async with host.listen(node.second_address, router), asyncio.TaskGroup() as tasks:
             tasks.create_task(serve(guard, listener, tls))
             tasks.create_task(services.watcher.run())
@@ -58,10 +54,9 @@ def _required_credentials(cluster: Cluster, node: Node) -> Credentials:
 
 
 def _tokens(cluster: Cluster, loopback: bool) -> Tokens | None:
-    if (credentials := credentials_of(cluster)) is None:
-        return None
-    if loopback and not (credentials.folder / "steer.token").exists():
-        return None
+    credentials = credentials_of(cluster)
+    if credentials is None or (loopback and not (credentials.folder / "steer.token").exists()):
+        return Tokens(token, token) if (token := own_token()) else None
     if news := keep_token_files_current(cluster):
         log.warning("%s", news)
     files = tokens_of(cluster, credentials)

@@ -18,6 +18,7 @@ from beamloop.cli._live import LiveView
 from beamloop.cli._options import cluster_folder
 from beamloop.cli._progress import showing_progress
 from beamloop.errors import InputError, Unreachable
+from beamloop.net.trust.own_secret import own_token
 from beamloop.science.compile.kernel_cache import NOTES_VARIABLE, progress_in
 from beamloop.sim.demo import CORES_FOR_AN_ARCHIVE, TOUR, demo_scenario, simulated_beamline
 
@@ -65,6 +66,8 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
             f"Dashboard: {url}\nSteer: {command} steer jet_um=12 --url {url}\nMerge: {quality}\n"
             f"Export: {command} export {folder / 'cluster.toml'}\nCtrl-C stops everything."
         )
+        if token := own_token():
+            console.print(f"This kernel cannot tell users apart, so the dashboard asks for a token: {token}")
         view = LiveView(client, console)
         if tour:
             threading.Thread(target=_tour, args=(url, view), daemon=True).start()

@@ -42,6 +42,7 @@ from beamloop.net.transport.sockets import (
 from beamloop.net.transport.stream import StreamConnection
 from beamloop.net.trust import handshake
 from beamloop.net.trust.credentials import Credentials, fingerprint_of, pinning_tls
+from beamloop.net.trust.own_secret import own_secret
 from beamloop.net.trust.ranks import Restricted, Trust
 
 log = logging.getLogger(__name__)
@@ -74,6 +75,8 @@ class RealHost:
         self._far = far
         if credentials:
             _ = credentials.secrets  # A missing one is named now, and not at the first connection.
+        else:
+            own_secret()
         self._threads = ThreadPoolExecutor(_THREADS, "offload")
         self._paces_of_copies: list[Pace] = []
         self._claims = CoreClaims()

@@ -22,6 +22,7 @@ from beamloop.api.documents import Problem
 from beamloop.config.api import names_loopback
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.model.commands import Reply
+from beamloop.net.trust.own_secret import own_token
 
 T = TypeVar("T")
 
@@ -48,6 +49,9 @@ class Transport:
             raise InputError("No address was given. An API address looks like http://127.0.0.1:8750.")
         self._urls = [_checked(url) for url in urls]
         self._headers = {"Content-Type": "application/json"}
+        if not token and all(names_loopback(urlsplit(url).netloc) for url in self._urls):
+            with suppress(InputError, OSError):  # The API then says which token it needs.
+                token = own_token()
         if token:
             for url in self._urls:
                 if url.startswith("http:") and not names_loopback(urlsplit(url).netloc):

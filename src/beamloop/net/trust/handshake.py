@@ -1,7 +1,7 @@
 """The first bytes of every connection: each end proves that it knows the secret of the rank that the dialler names.
 
 Nothing else is read from a peer before its proof. The proofs cover the dialler's request for TLS, so it cannot be
-stripped on the way. A cluster without credentials has no secret, and admits only its own user.
+stripped on the way. A cluster without credentials admits only its own user, by the kernel's word or `own_secret`.
 
 Then the dialler, and after it the listener, shows its badge, which says what experiment it belongs to. Beside it
 are its terms: that it seals its packets, and whether TLS follows. The listener then names its certificate, so TLS ends
@@ -24,6 +24,7 @@ from beamloop.net.experiment import Badge
 from beamloop.net.seal import Seal
 from beamloop.net.trust.credentials import Credentials
 from beamloop.net.trust.local_user import is_held, is_own_user, owns_folder
+from beamloop.net.trust.own_secret import own_secret
 from beamloop.net.trust.ranks import Trust
 
 
@@ -81,13 +82,13 @@ async def introduce(
     """Root may work on the cluster of the user who owns the `experiment_folder`."""
     loop = asyncio.get_running_loop()
     rank = credentials.rank_towards(address) if credentials else Trust.HUTCH
-    secret = credentials.secrets[rank] if credentials else b""
+    secret = credentials.secrets[rank] if credentials else own_secret()
     hello = next(greeting for greeting, asks in _GREETINGS.items() if asks == (transport, rank))
     hello += secrets.token_bytes(_NONCE_BYTES)
     await loop.sock_sendall(sock, hello)
     said = hello + await _read(sock, _NONCE_BYTES)
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
-    if credentials is None:
+    if not secret:
         _require_own_user(sock, experiment_folder if os.geteuid() == 0 else None)
     shown = _shown(badge, _Terms(bool(secret), not for_pixels), secret, b"dialler", said)
     await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + shown)
@@ -103,12 +104,12 @@ async def admit(
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
-    if credentials is None:
-        _require_own_user(sock)
     transport, rank = asked
     if (least is not None and not rank.includes(least)) or (credentials and rank not in credentials.secrets):
         raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
-    secret = credentials.secrets[rank] if credentials else b""
+    secret = credentials.secrets[rank] if credentials else own_secret()
+    if not secret:
+        _require_own_user(sock)
     nonce = secrets.token_bytes(_NONCE_BYTES)
     await asyncio.get_running_loop().sock_sendall(sock, nonce + _proof(secret, b"listener", hello + nonce))
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"dialler", said := hello + nonce))

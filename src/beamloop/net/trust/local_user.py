@@ -18,8 +18,8 @@ Endpoint = Sequence[Any]  # Host and port.
 
 
 def is_own_user(peer: Endpoint, here: Endpoint) -> bool:
-    """Whether this process's user, or root, holds the connection from `peer`. True on a kernel that tells nobody."""
-    return _user_of(peer, here) in _trusted_users() or not kernel_tells_users()
+    """Whether this process's user, or root, holds the connection from `peer`. False on a kernel that tells nobody."""
+    return _user_of(peer, here) in _trusted_users()
 
 
 def owns_folder(peer: Endpoint, here: Endpoint, folder: Path) -> bool:

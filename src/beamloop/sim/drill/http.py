@@ -8,6 +8,8 @@ from functools import cache
 import httptools
 import msgspec
 
+from beamloop.net.trust.own_secret import own_token
+
 from beamloop.errors import Unreachable
 from beamloop.model.addresses import split_address
 
@@ -16,7 +18,7 @@ class Api(msgspec.Struct, frozen=True):
     """One way to one API process."""
 
     address: str
-    token: str = ""
+    token: str = ""  # By default the user's own, if this kernel needs one.
     authority: str | None = None  # A certificate file. With it, the connection uses TLS.
 
 
@@ -97,8 +99,8 @@ class Session:
             tls = _tls(self.api.authority) if self.api.authority else None
             self._streams = await asyncio.open_connection(*split_address(self.api.address), ssl=tls)
         lines = [f"{'GET' if body is None else 'POST'} /api/v1/{path} HTTP/1.1", f"Host: {self.api.address}"]
-        if self.api.token:
-            lines.append(f"Authorization: Bearer {self.api.token}")
+        if token := self.api.token or own_token():
+            lines.append(f"Authorization: Bearer {token}")
         if body is not None:
             lines += ["Content-Type: application/json", f"Content-Length: {len(body)}"]
         self._streams[1].write("\r\n".join([*lines, "", ""]).encode() + (body or b""))

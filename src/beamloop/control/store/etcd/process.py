@@ -20,7 +20,7 @@ from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 from beamloop.net.access import credentials_of
 from beamloop.net.transport.sockets import interface_for, listening_socket
-from beamloop.net.trust import user_gate
+from beamloop.net.trust import local_user, user_gate
 from beamloop.net.trust.credentials import HUTCH_NAME
 
 HEARTBEAT_MS = 30
@@ -44,6 +44,10 @@ class EtcdProcess:
         self._program = program
         self._node = node
         self._credentials = credentials_of(cluster)
+        if not self._credentials and not local_user.kernel_tells_users():
+            raise InputError(
+                "This kernel cannot tell users apart, so etcd needs credentials. Use `beamloop up`."
+            )
         # etcd would only keep failing to find its peers.
         name = split_address(node.second_address)[0]
         if self._credentials and name.lower() not in map(
