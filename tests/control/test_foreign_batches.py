@@ -16,7 +16,7 @@ from beamloop.storage import writer
 from beamloop.storage.batch import Batch
 from beamloop.storage.client import LogClient
 from beamloop.storage.hits import FetchHits
-from beamloop.storage.protocol import CopyFromArchive, Fetched
+from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Fetched
 from beamloop.storage.signatures import marked, short_signature
 from tests.control.test_signed_control_log import EDGES, HUTCH, SigningBench
 from tests.storage.site import Site
@@ -92,6 +92,26 @@ def test_the_centre_cannot_add_frames_to_a_stream_that_it_knows(monkeypatch, sig
         with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
             await caller.call(CopyFromArchive(), Done, *batch.parts(), timeout_s=1)
         assert batch.header.id not in bench.storages["edge0"].log.batches
+
+    bench.run(story)
+
+
+def test_after_a_change_of_secret_true_frames_come_back_and_made_up_ones_do_not(monkeypatch):
+    bench, before = SigningBench(), Membership("", HUTCH.experiment, b"the earlier secret")
+    stream = marked(before, Kind.FRAMES)
+    held, lost = (Batch.of(BatchId(stream, it), [hit()], partial(short_signature, before)) for it in range(2))
+    made_up = Batch.of(BatchId(stream, 2), [hit()])
+    kept = property(lambda _: [b"the earlier secret"], lambda *_: None)
+    monkeypatch.setattr(Membership, "earlier_secrets", kept, raising=False)
+
+    async def story():
+        with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
+            await caller.call(CopyBatches(), Done, *held.parts(), timeout_s=1)
+        await bench.restart(EDGES)
+        with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
+            await caller.call(CopyFromArchive(), Done, *lost.parts(), *made_up.parts(), timeout_s=1)
+        taken = bench.storages["edge0"].log.batches
+        assert [it.header.id in taken for it in (held, lost, made_up)] == [True, True, False]
 
     bench.run(story)
 

@@ -85,6 +85,7 @@ def membership_of(cluster: Cluster, name: str) -> Membership:
     experiment = here.get(folder_of(cluster, name)) or prevailing(hutch_experiments_here(cluster))
     membership = Membership(cluster.experiment_path, experiment, secret)
     membership.archive_secret = credentials.archive_secret if credentials else b""
+    membership.earlier_secrets = credentials.earlier_secrets if credentials else []
     membership.centre_secret = credentials.secrets.get(Trust.CENTRE, b"") if credentials else b""
     membership.members.learn(members_here(cluster))
     membership.edges = cluster.nodes("edge")

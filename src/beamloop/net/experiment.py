@@ -58,6 +58,7 @@ class Membership:
         self.members = Members()
         self.edges: Sequence[Node] = ()  # Those of the cluster file.
         self.archive_secret = self.centre_secret = b""
+        self.earlier_secrets: Sequence[bytes] = ()
         self._secret = secret
         self._refused: dict[Badge, tuple[float, str]] = {}
 
@@ -105,6 +106,10 @@ class Membership:
             for at, reason in self._refused.values()
             if now < at + ALARM_FOR_S
         ]
+
+    def signers(self) -> list["Membership"]:
+        """This one, and one for each secret that the hutch had before."""
+        return [self, *(Membership("", self.experiment, secret) for secret in self.earlier_secrets)]
 
     def signature(self, content: bytes) -> bytes:
         """A signature that holds for this experiment only, and takes the hutch's secret to make."""

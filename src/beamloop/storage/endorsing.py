@@ -6,6 +6,7 @@ their digests in an endorsement, which is a signed control log batch like any ot
 
 Frames and outcomes are too many to list, so those without a valid signature are endorsed by stream. A stream's mark
 says whether its batches have one. The centre could make up batches only in a stream that had to be endorsed.
+One from before a change of secret need not be, if the hutch has kept the earlier secret.
 """
 
 import asyncio
@@ -59,7 +60,7 @@ class Endorser:
     async def endorse(self) -> None:
         """Once, when the log has been opened."""
         streams = (it for it in self._log.batches.bounds if stream_kind(it) != Kind.CONTROL_LOG)
-        unmarked = [digest_of_stream(it) for it in streams if it != marked(self._membership, it)]
+        unmarked = [digest_of_stream(it) for it in streams if not self._is_marked(it)]
         if not unmarked and await self._all_signed():
             return
         await self._catch_up()
@@ -111,9 +112,12 @@ class Endorser:
         stream = batch.header.stream
         if batch.header.kind == Kind.CONTROL_LOG:
             return None if self._is_signed(batch) else digest_of(batch.header.id, batch.records())
-        is_ours = batch.header.signature == short_signature(self._membership, batch.header, batch.table)
-        is_earlier = stream != marked(self._membership, stream) and stream in self._log.batches.bounds
-        return None if is_ours or is_earlier else digest_of_stream(stream)
+        signatures = (short_signature(it, batch.header, batch.table) for it in self._membership.signers())
+        is_earlier = not self._is_marked(stream) and stream in self._log.batches.bounds
+        return None if is_earlier or batch.header.signature in signatures else digest_of_stream(stream)
+
+    def _is_marked(self, stream: int) -> bool:
+        return any(stream == marked(signer, stream) for signer in self._membership.signers())
 
     def alarms(self) -> list[Alarm]:
         lasting = self._refused_at > self._refusing_since + ALARM_AFTER_S

@@ -19,6 +19,7 @@ from beamloop.net.trust.ranks import Trust
 HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
 _STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker", Trust.LANE: "lane"}
 ARCHIVE_SECRET, LANE_SECRET = "archive.secret", "lane.secret"
+EARLIER_SECRETS = "earlier.secret"
 _VALID_DAYS = 3650
 
 
@@ -68,6 +69,12 @@ class Credentials:
         """What archive nodes prove to edge nodes before those delete pixels. Empty for whoever was not given it."""
         is_given = os.access(self.folder / ARCHIVE_SECRET, os.R_OK)
         return self._read(ARCHIVE_SECRET).encode() if is_given else b""
+
+    @cached_property
+    def earlier_secrets(self) -> list[bytes]:
+        """Those that the hutch has replaced. They admit nobody, and only check what was stored under them."""
+        is_given = os.access(self.folder / EARLIER_SECRETS, os.R_OK)
+        return self._read(EARLIER_SECRETS).encode().split() if is_given else []
 
     def check_archive_secret(self) -> None:
         """For a node that uses it. Raises `InputError` if the file is there, and cannot be read."""

@@ -8,10 +8,9 @@ from functools import cache
 import httptools
 import msgspec
 
-from beamloop.net.trust.own_secret import own_token
-
 from beamloop.errors import Unreachable
 from beamloop.model.addresses import split_address
+from beamloop.net.trust.own_secret import own_token
 
 
 class Api(msgspec.Struct, frozen=True):
