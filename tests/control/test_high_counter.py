@@ -1,113 +1,119 @@
-"""A counter that reads a little too high, on a detector that does not keep its pace."""
+"""A counter that reads too high, on a detector that does not keep its pace and whose clock may be wrong."""
 
-import math
+import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from beamloop.control.agent.counter.gains import Gains
+from tests.control.bench import LANE_PERIOD_S, Bench
 
-RATE_HZ, BEAT_S, TOO_HIGH = 200.0, 0.025, 80
-EVEN = np.arange(0, 10, 1 / RATE_HZ)
+RATE_HZ, TOO_HIGH = 200.0, 80
+EVEN = np.arange(0, 6, 1 / RATE_HZ)
 
 
-def reaches(
-    times,
-    *,
-    lag_s=0.0,
-    saved_after_s=0.02,
-    gains=None,
-    start_s=0.0,
-    too_high=TOO_HIGH,
-    stamps=None,
-    counted=None,
-):
-    """For each beat: how far a steady epoch may reach, and how many frames have been taken.
+class Uneven(Bench):
+    """The frames' `stamps`, and the times at which they are `counted`, are their true `times` unless they are given."""
 
-    The frames' `stamps`, and the times at which they are `counted`, are their true `times` unless they are given.
-    """
-    gains, count, read_at = gains or Gains(), 0, start_s
-    stamps, counted = (times if it is None else it for it in (stamps, counted))
-    for beat, now in enumerate(np.arange(start_s + BEAT_S, times[-1], BEAT_S)):
-        if (reading := int(np.searchsorted(counted, now - lag_s)) + too_high) > count:
-            gains.note_rise(count, read_at - lag_s, now)
-        count, read_at = reading, now
-        if beat % 20 == 0 and (saved := int(np.searchsorted(times, now - saved_after_s))):
-            gains.note_saved(saved - 1, 1000 + stamps[saved - 1], now)
-        yield gains.confirmed(count, now, RATE_HZ), int(np.searchsorted(times, now))
+    def __init__(self, times, *, saved_after_s=0.0, too_high=TOO_HIGH, stamps=None, counted=None, lag_s=0.0):
+        super().__init__(agents=1, edges=2, counter_lag_s=lag_s)
+        self.cluster = replace(self.cluster, detector=replace(self.cluster.detector, rate_hz=RATE_HZ))
+        self.true_times, self._saved_after_s = times, saved_after_s
+        self._stamps, counted = (times if it is None else it for it in (stamps, counted))
+        self.instrument.extra = lambda it: replace(
+            it, captured=(count := self.so_far(counted, lag_s)) + too_high * bool(count)
+        )
+
+    def so_far(self, times, ago_s=0.0):
+        return int(np.searchsorted(times, self.world.now() - ago_s - self.instrument.armings[0].began))
+
+    def taken(self):
+        saved = self.so_far(self.true_times, self._saved_after_s)
+        return self.instrument.armings[0].run, saved, 1000 + self._stamps[saved - 1]
+
+    def _watch_ends(self, _):
+        """Whatever is moved next, no frame that is yet to be taken has a setting already."""
+        for epoch in self.map.epochs:
+            if epoch.kind == "steady":
+                assert self.map.final_end(epoch) <= max(self.so_far(self.true_times), epoch.first_frame)
+
+    def check(self):
+        self._watch_ends(None)
+
+    def play(self):
+        async def story():
+            await asyncio.sleep(self.true_times[-1] + self._saved_after_s + 0.3)
+            assert self.map.watermark.frame >= len(self.true_times)
+
+        self.run(story)
+
+
+def paused(for_s, at_s=3.1):
+    return EVEN + for_s * (at_s < EVEN)
 
 
 PATTERNS = {
-    **{f"a pause of {it} s": EVEN + it * (EVEN > 3.1) for it in (0.03, 0.1, 0.3, 1, 5, 60)},
-    "a falling rate": EVEN + 9 * np.maximum(EVEN - 3.1, 0),
-    "a rate that fades": EVEN**2,
+    **{f"a pause of {it} s": paused(it) for it in (0.03, 0.1, 0.3, 1, 5, 60)},
+    "a falling rate": EVEN + 9 * np.maximum(EVEN - 5.1, 0),
+    "a rate that fades": EVEN**1.5,
     "bursts": EVEN + 0.7 * (EVEN // 0.3),
-    "chance": np.random.default_rng(1).pareto(1.2, 2000).cumsum() / RATE_HZ,
+    "chance": np.random.default_rng(1).pareto(1.2, 600).cumsum() / RATE_HZ,
 }
 
 
 @pytest.mark.parametrize("pattern", PATTERNS)
-@pytest.mark.parametrize("saved_after_s", [0.02, 1.5])
-@pytest.mark.parametrize("lag_s", [0, 0.25])
+@pytest.mark.parametrize(("saved_after_s", "lag_s"), [(0, 0), (0, 0.25), (1.5, 0), (1.5, 0.25)])
 def test_no_frame_is_confirmed_before_it_is_taken(pattern, saved_after_s, lag_s):
-    found = list(reaches(PATTERNS[pattern], lag_s=lag_s, saved_after_s=saved_after_s))
-    assert max(reach - taken for reach, taken in found) <= 0
-    assert found[-1][0] > 0.8 * found[-1][1]
+    Uneven(PATTERNS[pattern], lag_s=lag_s, saved_after_s=saved_after_s).play()
 
 
-@pytest.mark.parametrize(("clock_goes_on", "trail_s"), [(True, 0.05), (False, 0.45)])
-def test_a_series_that_begins_while_saving_is_slow_is_dated_by_the_one_before(clock_goes_on, trail_s):
-    list(reaches(EVEN, gains=(before := Gains()), too_high=0))
-    gains = Gains(before, 11.0 if clock_goes_on else -math.inf)
-    *_, (reach, taken) = reaches(EVEN + 11, saved_after_s=0.4, gains=gains, start_s=11.0, too_high=0)
-    assert (taken - reach) / RATE_HZ == pytest.approx(trail_s, abs=0.04)
+@pytest.mark.parametrize("speed", [1 - 150e-6, 0.9, 0.1, 0, 3])
+def test_a_detectors_clock_may_run_at_any_speed(speed):
+    Uneven(paused(0.3), stamps=paused(0.3) * speed).play()
 
 
-@pytest.mark.parametrize("time_s", [0.6, 1000.6], ids=["begins again", "stood still"])
-def test_timestamps_that_do_not_span_two_series_date_nothing_too_early(time_s):
-    (before := Gains()).note_saved(40, time_s - 0.4, 0.25)
-    (gains := Gains(before, 100.0)).note_saved(120, time_s, 100.7)
-    assert gains.confirmed(500, 100.6, RATE_HZ) == 0
+@pytest.mark.parametrize("at_s", [3.0, 3.1, 3.2, 3.3, 3.4])
+@pytest.mark.parametrize("for_s", [0.3, 5])
+def test_timestamps_that_stood_still_in_a_pause_never_mislead(at_s, for_s):
+    Uneven(paused(for_s, at_s), stamps=EVEN).play()
 
 
-def test_a_steady_epoch_follows_the_counter_through_a_long_outage_of_saving():
-    times = np.arange(0, 400, 1 / RATE_HZ)
-    note_saved = (gains := Gains()).note_saved
-    gains.note_saved = lambda frame, time_s, now: 5 < now < 300 or note_saved(frame, time_s, now)
-    trails = [taken - reach for reach, taken in reaches(times, gains=gains)][100:]
-    assert 0 <= min(trails) <= max(trails) < 0.1 * RATE_HZ
+@pytest.mark.parametrize("for_s", [0.1, 1, 2.5])
+def test_a_counter_that_counts_on_in_a_pause_confirms_no_frame_before_it_is_taken(for_s):
+    Uneven(paused(for_s), counted=np.arange(0, 6 + for_s, 1 / RATE_HZ), too_high=0).play()
 
 
-def test_a_detectors_clock_that_is_slightly_slow_does_not_wear_the_check_away():
-    times = np.arange(0, 600, 1 / RATE_HZ)
-    assert max(reach - taken for reach, taken in reaches(times, stamps=times * (1 - 150e-6))) <= 0
+def test_a_slow_disk_gives_no_settled_frames_to_a_transition():
+    bench = Bench(agents=1, edges=2, lane=False)
+
+    async def story():
+        for name in ("edge0", "edge1"):
+            bench.world.disks[name].sync_s = 0.11
+        for lane in range(8):  # Each waits for its last frame to be saved.
+            bench.world.start(f"lane{lane}", bench._keep_saving)
+            await asyncio.sleep(LANE_PERIOD_S)
+        for jet_um in (1.0, 2.0, 3.0):
+            await asyncio.sleep(1)
+            moved = await bench.change(set={"jet_um": jet_um})
+            first_s, _ = bench.times(bench.map.epochs[moved.number - 1])
+            assert bench.instrument.motions[-1].began - first_s < 0.11
+
+    bench.run(story)
 
 
-def beyond_after_a_pause_without_time(from_s):
-    """The pause begins at each phase of the agent's questions, and lasts for 5 s."""
-    for pause_s in np.arange(3, 3.5, 0.1):
-        found = list(reaches(EVEN + 5 * (pause_s < EVEN), stamps=EVEN))
-        yield max(reach - taken for reach, taken in found[round((pause_s + 5 + from_s) / BEAT_S) :])
+def test_frames_that_are_saved_after_a_long_outage_of_saving_keep_their_epoch():
+    bench = Bench(agents=1, edges=2)
 
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.kill("lane")
+        bench.instrument.extra = lambda series: replace(series, unsaved_from=0)
+        await asyncio.sleep(120)
+        held = replace(bench.instrument.series()[0], unsaved_from=0)
+        bench.instrument.extra = lambda _: held  # The detector pauses.
+        await asyncio.sleep(5)
+        bench.start_lane()
+        await bench.until(lambda: bench.map.watermark.frame == held.captured, within_s=0.5)
+        assert bench.map.current.number == 0
 
-def test_timestamps_that_stood_still_in_a_pause_mislead_only_until_the_counter_belies_them():
-    assert max(beyond_after_a_pause_without_time(from_s=TOO_HIGH / RATE_HZ + 0.6)) <= 0
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Until they are belied, its frames look like a backlog from before the pause.",
-)
-def test_timestamps_that_stood_still_in_a_pause_never_mislead():
-    assert max(beyond_after_a_pause_without_time(from_s=0)) <= 0
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="It gives the same readings and records as a sound counter whose lanes are behind.",
-)
-def test_a_counter_that_counts_on_in_a_pause_confirms_no_frame_before_it_is_taken():
-    found = reaches(PATTERNS["a pause of 1 s"], counted=EVEN, too_high=0)
-    assert max(reach - taken for reach, taken in found) <= 0
+    bench.run(story)

@@ -79,6 +79,7 @@ class Log:
         self.space = Space(quota_bytes, self.segments)
         self.precedence = Precedence(host, self.space)
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
+        self.on_arrival: Callable[[list[Batch]], None] = lambda _: None  # Told before they are written.
         self.disk_error = ""  # `upkeep.chores` clears it.
         self._failing_since = math.inf
         self.mended_batches = 0
@@ -192,6 +193,7 @@ class Log:
         urgent = all(batch.header.urgent for batch in new)
         if self._unsettled_bytes[urgent] > MAX_WAITING_BYTES:
             raise Refused("The disk is too slow for what it is given.")
+        self.on_arrival(new)
         failure = asyncio.get_running_loop().create_future()
         self._waiting[urgent].append(_Append(new, size_bytes, urgent, failure))
         self._unsettled_bytes[urgent] += size_bytes

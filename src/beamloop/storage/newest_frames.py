@@ -1,7 +1,7 @@
-"""The highest frame of each recent run that a log has saved, kept in memory.
+"""The highest frame of each recent run that a log has been given, kept in memory.
 
 The agent asks for it many times a second, and its watermark waits for the answer. Searching the index and reading the
-disk would queue behind pixels.
+disk would queue behind pixels. A frame's record proves that it was taken, so a slow disk is not waited for either.
 """
 
 from collections.abc import Sequence
@@ -22,15 +22,15 @@ class NewestFrames:
         self._now = log.host.now
         self._by_run: dict[
             int, tuple[int, float, float]
-        ] = {}  # The frame, its `time_s`, and when it was saved.
-        log.listeners.append(self._note)
+        ] = {}  # The frame, its `time_s`, and when it came.
+        log.on_arrival = self._note
 
     def lately(self, request: AskRange) -> SavedFrame | None:
         """None if it lies beyond the range, or has stopped rising: a restart may hide a higher one."""
         if request.run not in self._by_run:
             return None
-        frame, time_s, saved_at = self._by_run[request.run]
-        ago_s = self._now() - saved_at
+        frame, time_s, came_at = self._by_run[request.run]
+        ago_s = self._now() - came_at
         return (
             SavedFrame(frame, time_s, ago_s)
             if (request.run, frame) < request.end and ago_s < LATELY_S

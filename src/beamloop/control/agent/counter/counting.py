@@ -1,5 +1,6 @@
 """Turns the readings of the frame counter into runs and counts. Pure.
 
+- While a series lasts, a steady epoch takes no frame beyond the newest saved one, since the counter may read too high.
 - A new series, late frames and a leap of the counter each end the steady epoch at the watermark.
 - A reading that leaves out the current series confirms no frame.
 - A leap gets a transition of its own, for which the ledger keeps nothing but the frames that arrive.
@@ -16,7 +17,6 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.catalogue import energy_source
 from beamloop.control.agent.counter.dating import MAX_ERROR_S, Ended, when_ended
 from beamloop.control.agent.counter.even_pace import EvenPace
-from beamloop.control.agent.counter.gains import Gains
 from beamloop.control.agent.counter.hidden_lag import LAGS, HiddenLag
 from beamloop.control.agent.counter.leaps import (
     BEYOND_RANGE,
@@ -25,7 +25,7 @@ from beamloop.control.agent.counter.leaps import (
     MAX_FRAME,
     Leaps,
 )
-from beamloop.control.agent.evidence import CaptureTimes, Span
+from beamloop.control.agent.evidence import CaptureTimes, Counts, Span
 from beamloop.control.agent.readback_lag import ReadbackLag
 from beamloop.control.agent.state import AgentState
 from beamloop.control.agent.timeline import Timeline, continued
@@ -85,7 +85,9 @@ class Counting:
         self._uncounted_s = 0.0  # For so long the counter has answered, but without the run's true count.
         self.times = CaptureTimes(config.counter_lag_s, now)
         self.unsaved_from = timeline.inherited_unsaved_from
-        self.leaps, self.gains = Leaps(config.counter_lag_s), Gains()
+        self.leaps = Leaps(config.counter_lag_s)
+        self._saved = Counts(config, 0)  # A saved frame proves that all up to it have been taken.
+        self._found_at = self._rose_at = -math.inf  # When the latest of those was found, and the count last rose.
         self._hidden_lag, self._even_pace = HiddenLag(), EvenPace()
         self._waits_since = now  # For a saved frame that bears out the count.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
@@ -94,6 +96,17 @@ class Counting:
     def current_series(self) -> tuple[str, ...]:
         """Its ids, of which each counter may have given it one."""
         return tuple(series for series, run in self._head.runs.items() if run == self._timeline.run)
+
+    @property
+    def newest_saved(self) -> int:
+        """The highest frame of the current run that is known to be saved, or -1."""
+        return self._saved.captured - 1
+
+    @property
+    def awaits_saved_frame(self) -> bool:
+        """Whether frames have been counted that the steady epoch takes only once one of them is saved."""
+        reach = max(self._saved.captured, self._timeline.frame)
+        return self._is_live and self._epochs.steady and self._timeline.counts.captured > reach
 
     @property
     def doubted_from(self) -> tuple[int, int] | None:
@@ -125,22 +138,15 @@ class Counting:
     def on_newest_saved(self, frame: int, time_s: float, now: float, saved_ago_s: float = 0.0) -> None:
         """No saved frame of the current run is known to be newer. `time_s` is its timestamp."""
         self._hidden_lag.note_saved(self._timeline.run, frame, now)
-        self.gains.note_saved(frame, time_s, now, saved_ago_s)
+        self._saved.add(Span(-math.inf, now - saved_ago_s), frame + 1)
+        self._found_at = now
         if (pace := self._even_pace.note_saved(frame, time_s, now)) and self._is_live:
             self._timeline.dating.rate.note_pace(pace)
 
     def confirmed_before(self, time: float) -> int | None:
         """A steady epoch may take the frames below the answer, if nothing had moved by this time."""
         count = self._timeline.counts.captured_before(time)
-        if not (count and self._is_live):
-            return count
-        return self.gains.confirmed(count, time, self._timeline.dating.rate.hz)
-
-    def unconfirmed_s(self, now: float) -> float:
-        """The counted frames that a steady epoch takes only once a later one is saved, in seconds."""
-        count, rate_hz = self._timeline.counts.captured, self._timeline.dating.rate.hz
-        reach = max(self.gains.confirmed(count, now, rate_hz), self._timeline.frame)
-        return (count - reach) / rate_hz if self._is_live and self._epochs.steady else 0.0
+        return min(count, self._saved.captured_before(time) or 0) if count and self._is_live else count
 
     def on_counter(self, listed: tuple[Series, ...], span: Span, held_s: float = 0.0) -> None:
         """The reading has been `held_s` since it arrived, as while a new series gets its run."""
@@ -260,27 +266,20 @@ class Counting:
 
     def _stop_waiting_for_saves(self, now: float, *, is_after_gap: bool) -> None:
         """Give a transition to counted frames that no saved one will bear out, so that they are listed as missing."""
-        gains = self.gains
-        if is_after_gap or self.unconfirmed_s(now) <= 0:
+        if is_after_gap or not self.awaits_saved_frame:
             self._waits_since = now
             return
-        quiet_s = now - max(self._waits_since, gains.found_at, gains.counter_rose_at)
-        has_lost_its_tail = gains.newest >= 0 and quiet_s > SAVED_WITHIN_S
+        quiet_s = now - max(self._waits_since, self._found_at, self._rose_at)
+        has_lost_its_tail = self.newest_saved >= 0 and quiet_s > SAVED_WITHIN_S
         watermark = self._timeline.run, self._timeline.frame
         gateway_holds_them = self.unsaved_from is not None and self.unsaved_from <= watermark
-        if has_lost_its_tail or (self._stuck_s(now) > LONGEST_WAIT_S and not gateway_holds_them):
+        if (has_lost_its_tail or self._stuck_s(now) > LONGEST_WAIT_S) and not gateway_holds_them:
             self._epochs.interrupt("leap")
             self._epochs.write(now)
 
     def _stuck_s(self, now: float) -> float:
-        """For how long the steady epoch has waited in vain for a saved frame.
-
-        It is 0 while the pace of earlier saved frames keeps the epoch close behind the counter.
-        """
-        usual_trail_s = 0.0 if self.gains.newest < 0 else self._config.counter_lag_s + NOTHING_SAVED_S
-        if self.unconfirmed_s(now) <= usual_trail_s:
-            return 0.0
-        return now - max(self._waits_since, self.gains.found_at)
+        """For how long the steady epoch has waited in vain for a saved frame."""
+        return now - max(self._waits_since, self._found_at) if self.awaits_saved_frame else 0.0
 
     def _reopen_if_grown(self, now: float) -> None:
         """Frames that turn up after their run's last epoch has closed get a transition."""
@@ -322,7 +321,7 @@ class Counting:
             self._count_saved(series, listed, span)
             return False
         # Until a frame is saved the steady epoch takes no frame, so it needs no protection from a step.
-        if step == "leap" or (step == "unproven" and self._epochs.steady and self.gains.newest >= 0):
+        if step == "leap" or (step == "unproven" and self._epochs.steady and self.newest_saved >= 0):
             if timeline.epoch is None:
                 self._epochs.begin("transition", "start", {})
             elif self._epochs.steady or not timeline.open:
@@ -353,7 +352,7 @@ class Counting:
         if self._is_live:
             series = self._with_hidden_lag(series, span)
         if series.captured > counts.captured:
-            self.gains.note_rise(counts.captured, self.times.uncounted_after, span.received)
+            self._rose_at = span.received
         captured_before, lately = (
             counts.captured,
             self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
@@ -419,7 +418,7 @@ class Counting:
             timeline.dating.rate.measured_hz = None
         self._name_run(series, run)
         self.leaps.begin_run()
-        self.gains, self._even_pace = Gains(self.gains, began_after), EvenPace()
+        self._saved, self._even_pace = Counts(self._config, 0), EvenPace()
         if (
             epoch is not None
             and (series.remembered or not count_final)

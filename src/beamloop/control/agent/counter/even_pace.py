@@ -10,6 +10,7 @@ from beamloop.control.agent.counter.train_gaps import PAUSE_S
 
 LEAST_S = 4.0
 LEAST_SAMPLES = 5
+SAMPLE_EVERY_S = 0.5  # Between closer ones, the timestamps' jitter would pass for an uneven pace.
 UNEVEN = 0.02  # The pace between two samples may differ by this share from that between the first two.
 CLOCK_ERROR = 0.1  # The share by which the two clocks may differ, since frames are found a little late.
 
@@ -35,6 +36,8 @@ class EvenPace:
 
     def note_saved(self, frame: int, time_s: float, now: float) -> Pace | None:
         """`frame` is higher than all before. Returns the pace if it has been even for long enough."""
+        if self._last and now < self._last.found_at + SAMPLE_EVERY_S:
+            return None
         last, self._last = self._last, _Sample(frame, time_s, now)
         # Regular triggers with pauses between them would pass for one slow rate.
         if last is None or not 0 < time_s - last.time_s <= PAUSE_S:

@@ -1,4 +1,4 @@
-"""Asks the edge nodes how far the frames themselves have come: now and then, and often while the counter is doubted."""
+"""Asks the edge nodes how far the frames themselves have come: often while anything waits for the answer."""
 
 import asyncio
 import math
@@ -31,8 +31,7 @@ ASK_EVERY_S = (
     0.02  # A pulse train waits for the answer. For a PV it must come before the next series is armed.
 )
 ASK_SLOWLY_EVERY_S = 0.1
-COMPARE_EVERY_S = 0.5
-AWAITED_EVERY_S = 0.05
+COMPARE_EVERY_S, AWAITED_EVERY_S = 0.5, 0.03
 TRAILS_S = 0.1  # Of frames: more than a beat, and what lanes take to save one.
 MADE_UP_S = 10.0  # Of frames. No counter lags by so many.
 TIMEOUT_S = 1.0
@@ -51,9 +50,7 @@ async def _keep_asking_node(
     with closing(Caller(host, node.address)) as caller:
         compared_at = -math.inf  # A new agent's watermark waits for the first answer.
         while True:
-            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(
-                sequencer, host.now()
-            ):
+            if sequencer.timeline.open and host.now() >= compared_at + _compare_every_s(sequencer):
                 with suppress(BeamloopError):
                     await _compare(host, sequencer, strays, caller)
                 compared_at = host.now()
@@ -70,34 +67,29 @@ async def _keep_asking_node(
             await asyncio.sleep(ASK_SLOWLY_EVERY_S if can_wait else ASK_EVERY_S)
 
 
-def _compare_every_s(sequencer: Sequencer, now: float) -> float:
-    """Often while the watermark waits for the answer. A rising counter soon passes its few unconfirmed frames."""
-    counting = sequencer.counting
-    # A command is about to give those to its transition. But frames between far readings would blur the excess.
-    if sequencer.steady and sequencer.head.move and counting.unread_s(now) < 2 * TRAILS_S:
-        return 0.0
-    rests = now > counting.gains.counter_rose_at + AWAITED_EVERY_S
-    if counting.unconfirmed_s(now) > (0 if rests else TRAILS_S):
-        return AWAITED_EVERY_S
-    return ASK_EVERY_S if counting.gains.has_few_frames else COMPARE_EVERY_S
+def _compare_every_s(sequencer: Sequencer) -> float:
+    """Often while the watermark waits, and most often if a command is about to end the epoch there."""
+    if not sequencer.counting.awaits_saved_frame:
+        return COMPARE_EVERY_S
+    return 0.0 if sequencer.head.move else AWAITED_EVERY_S
 
 
 async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Caller) -> None:
-    gains, timeline, run = sequencer.counting.gains, sequencer.timeline, sequencer.timeline.run
+    counting, timeline, run = sequencer.counting, sequencer.timeline, sequencer.timeline.run
     made_up_from = min(timeline.counts.captured + math.ceil(MADE_UP_S * timeline.dating.rate.hz), MAX_FRAME)
-    saved = await _newest_frame(caller, run, max(gains.newest, strays.highest(run)) + 1, made_up_from)
+    saved = await _newest_frame(caller, run, max(counting.newest_saved, strays.highest(run)) + 1, made_up_from)
     found_at, count = host.now(), timeline.counts.captured
     if run != timeline.run:
         return
-    uncounted_s = found_at - sequencer.counting.times.uncounted_after + TRAILS_S
+    uncounted_s = found_at - counting.times.uncounted_after + TRAILS_S
     is_ahead = saved.frame > count + uncounted_s * timeline.dating.rate.hz
     if is_ahead and await strays.includes(run, saved.frame, count):
         saved = _NONE
-    if saved.frame < 0 and gains.newest < min(strays.highest(run), count - 1):
-        saved = await _newest_frame(caller, run, gains.newest + 1, count)
+    if saved.frame < 0 and counting.newest_saved < min(strays.highest(run), count - 1):
+        saved = await _newest_frame(caller, run, counting.newest_saved + 1, count)
         found_at = host.now()
-    if saved.frame > gains.newest and run == timeline.run:
-        sequencer.counting.on_newest_saved(saved.frame, saved.time_s, found_at, saved.ago_s)
+    if saved.frame > counting.newest_saved and run == timeline.run:
+        counting.on_newest_saved(saved.frame, saved.time_s, found_at, saved.ago_s)
 
 
 async def _newest_frame(caller: Caller, run: int, first_frame: int, end_frame: int = MAX_FRAME) -> SavedFrame:
