@@ -99,8 +99,10 @@ def test_a_new_agent_goes_on_counting_although_the_last_saved_frame_is_old():
     async def story():
         await asyncio.sleep(1)
         bench.world.kill("lane")
-        await asyncio.sleep(70)
-        assert (bench.map.current.number, await alarms_of(bench, "agent0")) == (0, ())
+        await asyncio.sleep(55)
+        assert bench.map.current.number == 0
+        assert "Check the lanes" in str(await alarms_of(bench, "agent0"))
+        await bench.until(lambda: bench.map.watermark.frame > 60 * RATE_HZ, within_s=6)
         await replace_the_agent(bench)
         assert "Check the lanes" in str(await alarms_of(bench, "agent0"))
         await bench.until(lambda: bench.map.watermark.frame > 120 * RATE_HZ, within_s=60)

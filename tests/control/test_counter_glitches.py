@@ -472,10 +472,11 @@ def test_a_sound_counter_keeps_its_epoch_through_a_pause(fault):
         steady, name = bench.map.current, fault.replace("agent", "agent0")
         bench.world.pause(name)
         await asyncio.sleep(20 if fault == "lane" else 1.5)
-        assert fault == "agent" or bench.map.watermark.frame > 21.8 * RATE_HZ
+        assert bench.map.watermark.frame < 2.1 * RATE_HZ
         bench.world.resume(name)
         await asyncio.sleep(3)
         assert bench.map.current.number == steady.number
+        assert bench.map.watermark.frame > bench.instrument.series()[0].captured - 0.2 * RATE_HZ
 
     bench.run(story)
 

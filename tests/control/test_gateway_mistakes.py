@@ -12,10 +12,11 @@ from beamloop.api.wording.wording import clock_time
 from beamloop.control.agent.readings import checked_series
 from beamloop.control.instrument import Series
 from beamloop.deploy.layout import free_addresses
-from beamloop.errors import Unreachable
+from beamloop.errors import Refused, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.real import RealHost
+from tests.control.bench import Bench
 
 WILD = [math.nan, math.inf, -math.inf, 1.8e18, -1.8e18]
 
@@ -63,3 +64,24 @@ def test_the_only_gateway_is_named_as_lacking_a_spare():
 def test_a_standby_gateway_on_the_same_machine_is_no_spare():
     gateways = [NodeReport(name, "gateway", "ready", machine="det") for name in ("detector", "detector1")]
     assert "frames may be lost" in " ".join(lacking_spares(gateways))
+
+
+@pytest.mark.parametrize("error", [Refused, TimeoutError])
+def test_a_stop_that_fails_is_not_taken_for_done_though_the_answer_is_lost(error):
+    bench = Bench(agents=1)
+    bench.instrument.move_s = 20.0
+
+    def fail_unheard(_):
+        cut = bench.world.partition(["instrument"], ["agent0"], one_way=True)
+        asyncio.get_running_loop().call_later(0.8, bench.world.heal, cut)
+        raise error("The controller does not answer.")
+
+    async def story():
+        await bench.send(set={"jet_um": 40.0})
+        await asyncio.sleep(1)
+        bench.instrument.stop = fail_unheard
+        await bench.send(id="stop", stop=True)
+        await asyncio.sleep(3)
+        assert "The controller does not answer." in (await bench.decision("stop")).failure
+
+    bench.run(story)

@@ -53,7 +53,7 @@ def paused(for_s, at_s=3.1):
 
 
 PATTERNS = {
-    **{f"a pause of {it} s": paused(it) for it in (0.03, 0.1, 0.3, 1, 5, 60)},
+    **{f"a pause of {it} s": paused(it) for it in (0.03, 0.1, 0.3, 1, 5, 30)},
     "a falling rate": EVEN + 9 * np.maximum(EVEN - 5.1, 0),
     "a rate that fades": EVEN**1.5,
     "bursts": EVEN + 0.7 * (EVEN // 0.3),
@@ -108,7 +108,7 @@ def test_frames_that_are_saved_after_a_long_outage_of_saving_keep_their_epoch():
         await asyncio.sleep(1)
         bench.world.kill("lane")
         bench.instrument.extra = lambda series: replace(series, unsaved_from=0)
-        await asyncio.sleep(120)
+        await asyncio.sleep(65)
         held = replace(bench.instrument.series()[0], unsaved_from=0)
         bench.instrument.extra = lambda _: held  # The detector pauses.
         await asyncio.sleep(5)

@@ -344,6 +344,7 @@ def serve_counter(
 def serve_knobs(router: Router, knobs: Knobs) -> None:
     """Fences off deposed agents, and carries out each order at most once and never after a later one."""
     newest_term, newest_order, latest_move = 0, (0, False), 0
+    failure = ""  # Of the newest order. Its answer may be lost, so a repeat gets it too.
     # A restart forgets those. So every stamp names this start, and an order must quote it. Only a stop need
     # not, while there is something to stop.
     start = secrets.token_hex(8)
@@ -387,7 +388,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         )
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
-        nonlocal newest_order, latest_move, arrival
+        nonlocal newest_order, failure
         fence(request.term)
         # A move that takes too long is stopped under its own order number.
         if (order := (request.order, not request.targets)) > newest_order:
@@ -399,15 +400,25 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
                 )
             if request.cleared and not request.cleared.items() <= stamps_of(read()).items():
                 raise Refused(TURNED_MEANWHILE)
-            newest_order = order
-            if request.targets:
-                latest_move, arrival = request.order, Arrival(request.targets, request.tolerances)
-                knobs.move(request.command, request.targets)
-            elif is_carried_out(request) or comes_after_its_move(request):
-                pass
-            elif not restarted or (reading := knobs.read()).moving or reading.tentative:
-                stop(request.command, request.only)
+            newest_order, failure = order, ""
+            try:
+                carry_out(request, restarted=restarted)
+            except Exception as error:
+                failure = str(error) or repr(error)
+                raise
+        elif failure and order == newest_order:
+            raise Refused(failure)
         return Done()
+
+    def carry_out(order: MoveKnobs, *, restarted: bool) -> None:
+        nonlocal latest_move, arrival
+        if order.targets:
+            latest_move, arrival = order.order, Arrival(order.targets, order.tolerances)
+            knobs.move(order.command, order.targets)
+        elif is_carried_out(order) or comes_after_its_move(order):
+            pass
+        elif not restarted or (reading := knobs.read()).moving or reading.tentative:
+            stop(order.command, order.only)
 
     def is_carried_out(order: MoveKnobs) -> bool:
         """A stop acts once. If a halt has done its work, whatever moves now was started by somebody else."""

@@ -57,7 +57,6 @@ SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being conf
 AWAIT_SERIES_S = 0.8  # A move waits so long for the transition that arming the detector has begun.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
-CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
 EDITED = "reduction: The geometry, mask, calibration and thresholds of the edge nodes' files came into force."
 EDITED_INDEXER = (
     "indexer: The cluster file names another indexer, or other options, than the epoch before had."
@@ -279,7 +278,7 @@ class Sequencer:
             self.end_outdated_epoch(now)
 
     def caught_up(self, now: float) -> bool:
-        return now - self.timeline.counts.passed_at <= self.readback_lag.seconds + CAUGHT_UP_S
+        return self.counting.has_caught_up(now - self.readback_lag.seconds)
 
     def end_outdated_epoch(self, now: float) -> None:
         if self.steady and (move := self.head.move):

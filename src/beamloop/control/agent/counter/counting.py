@@ -37,6 +37,8 @@ from beamloop.model.epochs import Epoch
 CONFIRMED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
+# Two beats, and one question to the edge nodes. What the watermark trails by goes to the next transition.
+NEW_COUNT_S, NEW_FRAME_S = 0.06, 0.03
 SAVED_WITHIN_S = 1.5  # After the counter's last rise, the watermark waits so long for a saved frame.
 NOTHING_SAVED_S = 3.0  # The agent raises an alarm once counted frames have waited so long for a saved one.
 LONGEST_WAIT_S = 60.0  # Then they go to a transition. Lanes that come back sooner cost no frame its setting.
@@ -87,7 +89,9 @@ class Counting:
         self.unsaved_from = timeline.inherited_unsaved_from
         self.leaps = Leaps(config.counter_lag_s)
         self._saved = Counts(config, 0)  # A saved frame proves that all up to it have been taken.
-        self._found_at = self._rose_at = -math.inf  # When the latest of those was found, and the count last rose.
+        self._found_at = (
+            self._rose_at
+        ) = -math.inf  # When the latest of those was found, and the count last rose.
         self._hidden_lag, self._even_pace = HiddenLag(), EvenPace()
         self._waits_since = now  # For a saved frame that bears out the count.
         self._is_live = False  # The current series may still take frames, at the detector's pace.
@@ -128,6 +132,12 @@ class Counting:
             for it in epochs.backwards_through_run(run)
             if it.kind == "steady"
         )
+
+    def has_caught_up(self, time: float) -> bool:
+        """Whether the count and the saved frame that the watermark rests on were both new at this time."""
+        is_held = self.awaits_saved_frame and self.newest_saved >= 0
+        is_old = is_held and time - self._saved.passed_at > NEW_FRAME_S
+        return time - self._timeline.counts.passed_at <= NEW_COUNT_S and not is_old
 
     def unread_s(self, now: float) -> float:
         return now - self._counted_at

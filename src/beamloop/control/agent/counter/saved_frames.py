@@ -77,7 +77,9 @@ def _compare_every_s(sequencer: Sequencer) -> float:
 async def _compare(host: Host, sequencer: Sequencer, strays: Strays, caller: Caller) -> None:
     counting, timeline, run = sequencer.counting, sequencer.timeline, sequencer.timeline.run
     made_up_from = min(timeline.counts.captured + math.ceil(MADE_UP_S * timeline.dating.rate.hz), MAX_FRAME)
-    saved = await _newest_frame(caller, run, max(counting.newest_saved, strays.highest(run)) + 1, made_up_from)
+    saved = await _newest_frame(
+        caller, run, max(counting.newest_saved, strays.highest(run)) + 1, made_up_from
+    )
     found_at, count = host.now(), timeline.counts.captured
     if run != timeline.run:
         return
