@@ -1,6 +1,6 @@
 # N3101: a pause or a falling rate put frames under the old setting
 
-**State.** Fixed, within the limit below. N3301, with a falling rate, is the same bug.
+**State.** Fixed. N3301, with a falling rate, is the same bug.
 
 **Found by.** A model that tested release 0.7.0 on real processes.
 
@@ -22,4 +22,4 @@ by then drops out, whatever the detector does next (`counter/gains.py`).
 
 **Cost.** The watermark can trail by up to one more reading of the counter, which is 25 ms.
 
-**What is left.** N626's limit: a counter that gains further while the detector pauses or slows, after the newest frame that was found saved; or, for about a second, a `time_s` that stands still in a pause ([N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md)).
+**Replaced.** That rule still trusted a counter that gains in a pause. A steady epoch now never goes beyond a frame that an edge node has: see [N626](N626-counter-that-reads-high.md).

@@ -1,6 +1,6 @@
 # N3115: a series that began while saving was slow had long transitions
 
-**State.** Fixed where the timestamps run on from one series to the next.
+**State.** Fixed for slow disks. Frames that wait in their lanes go to the transition.
 
 **Found by.** A model that tested release 0.7.0 on real processes.
 
@@ -8,10 +8,8 @@
 
 **Cause.** Saved frames are dated by the quickest save that the agent has seen, and it forgot that with each series.
 
-**Fix.** A run's first saved frame is dated from the last of the run before. That is not done if the timestamps may have begun again, or would put the frame before its series.
+**Fix.** An edge node tells of a frame as soon as its record has arrived, so the disk's time does not count. That replaced the dating by timestamps, which could mislabel frames ([N626](N626-counter-that-reads-high.md)).
 
-**Test.** The last two tests of `tests/control/test_high_counter.py`. The case `new_series_lengthens_later_transitions` gives 0.15, 0.09 and 0.09 s.
+**Test.** `test_a_slow_disk_gives_no_settled_frames_to_a_transition` in `tests/control/test_high_counter.py`.
 
-**Cost.** None.
-
-**What is left.** With timestamps that begin again in each series, nothing dates a frame but its own saving.
+**Cost.** See N626.

@@ -8,8 +8,8 @@
 
 **Cause.** The agent remembers 4,096 rises of the counter, and dropped the oldest. Those around the newest saved frame are the ones that tell the counter's excess.
 
-**Fix.** When they would be dropped, the newest rise is replaced instead.
+**Fix.** Those rises are no longer kept ([N626](N626-counter-that-reads-high.md)). The steady epoch waits, and takes the frames when one of them arrives. It waits for a minute, and without a limit for frames that a gateway still holds.
 
-**Test.** `test_a_steady_epoch_follows_the_counter_through_a_long_outage_of_saving`. The finder's script gives no `leap` transition.
+**Test.** `test_frames_that_are_saved_after_a_long_outage_of_saving_keep_their_epoch` in `tests/control/test_high_counter.py`.
 
-**Cost.** None.
+**Cost.** A sender of your own that keeps frames for over a minute must say so in `Series.unsaved_from`, or they go to a transition.

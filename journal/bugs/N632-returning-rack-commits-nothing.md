@@ -30,3 +30,6 @@ The proposal to let the store's machine keep watermarks fails too. Take two hist
 
 A has heard nothing in either, and the control machine has the same disk, whatever is kept on it. If B may commit alone, the store must therefore stay closed in the first history too.
 That would trade this bug for a stop at every restart of the control machine beside a dead rack, which is the likelier of the two.
+
+**A lease was weighed too.** A's word could lapse when it has heard no agent for some time, and B could commit alone after that time. That is safe. But it is the same trade with a dial: whatever time cures this bug within
+the finder's 30 s also keeps the store closed after any reboot of the control machine beside a dead rack. It was not built.

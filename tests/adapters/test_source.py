@@ -230,6 +230,16 @@ def test_a_stop_whose_function_fails_is_refused_once_the_other_knobs_are_stopped
     assert stopped.is_set()
 
 
+def test_a_stop_is_refused_while_a_knob_that_cannot_be_stopped_is_moving():
+    arrived = threading.Event()
+    knobs = PlainKnobs(INSTRUMENT, {"jet_um": (float, lambda _: arrived.wait())})
+    knobs.stop("at rest")
+    knobs.move("move", {"jet_um": 5.0})
+    with pytest.raises(Refused, match="jet_um has no function that stops it"):
+        knobs.stop("under way")
+    arrived.set()
+
+
 @pytest.mark.parametrize("absence", ["of the agent", "of the getter", "none"])
 def test_a_stamp_vouches_only_for_time_in_which_the_knob_was_seen_at_rest(absence):
     world, position = World(0), [0.0]

@@ -46,6 +46,26 @@ def test_a_stop_halts_a_motor_during_an_outage(away, epoch):
     bench.run(story)
 
 
+@pytest.mark.parametrize("away", OUTAGES[:2], ids=" ".join)
+def test_a_stop_in_an_outage_is_recorded_though_every_agent_loses_power(away):
+    bench = Bench()
+
+    async def story():
+        await begin_long_move(bench)
+        for name in away:
+            bench.world.kill(name)
+        assert HALTED in (await bench.send(id="stop", stop=True)).reason
+        for name in ("agent0", "agent1"):
+            bench.world.power_loss(name)
+        for name in ("agent0", "agent1", *away):
+            bench.world.start(name)
+        assert (await bench.settled(0)).setting["jet_um"] < 50
+        await asyncio.sleep(3)
+        assert (await bench.decision("stop")).command.stop
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("failover", [False, True])
 def test_a_move_that_waits_is_not_sent_after_a_halt(failover):
     bench = Bench()

@@ -351,3 +351,25 @@ def test_quick_hits_share_a_packet_unless_a_verdict_waits(priority, cost_s, pack
     broker.backlog.add("ledger", hits, priority)
     broker.deal(0.0)
     assert len(broker.outbox) == packets
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "power_loss"])
+@pytest.mark.parametrize("lost", ["worker0", "broker0"])
+def test_the_hits_of_a_lost_worker_or_broker_go_to_others_after_its_silence(lost, fault):
+    site = Site(workers=2, slots=4, brokers=1 + (lost == "broker0"), cost_s=0.2)
+    started = []
+
+    def cost_s(worker, frame):
+        started.append(worker)
+        return 0.2
+
+    async def story():
+        site.cost_s = cost_s
+        site.submit(range(8))
+        await asyncio.sleep(0.1)
+        assert set(started) == {"worker0", "worker1"} and not site.outcomes
+        getattr(site.world, fault)(lost)
+        assert await site.answered(range(8)) < 1.5 + 0.2 + 0.1  # Its silence, a hit's cost, and the way.
+
+    site.run(story)
+    site.assert_true_answers(range(8))

@@ -20,9 +20,7 @@ LATELY_S = 0.25
 class NewestFrames:
     def __init__(self, log: Log) -> None:
         self._now = log.host.now
-        self._by_run: dict[
-            int, tuple[int, float, float]
-        ] = {}  # The frame, its `time_s`, and when it came.
+        self._by_run: dict[int, tuple[int, float, float]] = {}  # The frame, its `time_s`, and when it came.
         log.on_arrival = self._note
 
     def lately(self, request: AskRange) -> SavedFrame | None:

@@ -23,7 +23,7 @@ WATCH_EVERY_S, LONGEST_UNSEEN_S = 0.05, 1.0
 class _Functions(NamedTuple):
     get: Callable[[], Any]
     set: Callable[[Any], object]
-    stop: Callable[[], object] = lambda: None
+    stop: Callable[[], object] | None = None
 
 
 class PlainKnobs:
@@ -93,7 +93,10 @@ class PlainKnobs:
         failures = []
         for name in sorted(self._functions.keys() & knobs):
             try:
-                self._functions[name].stop()
+                if stop := self._functions[name].stop:
+                    stop()
+                elif name in self._setting and self._setting[name].is_alive():
+                    failures.append(f"The knob {name} has no function that stops it, so its move goes on.")
             except Exception as error:  # The others must still be stopped.
                 log.exception("the function that stops %s has failed", name)
                 failures.append(f"The function that stops {name} has failed with {error!r}.")
