@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.edge.loans import FrameRing, Loan
-from beamloop.edge.packing import Packed, Pixels, has_pixels, hits_in, pack, pack_tags, sealed
+from beamloop.edge.packing import Packed, Pixels, has_pixels, pack, pack_tags, sealed
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     MAX_FRAMES_A_BLOCK,
@@ -36,7 +36,7 @@ from beamloop.edge.protocol import (
     RecordBlock,
 )
 from beamloop.edge.reduce_block import HUNG_AFTER_S, quick_fingerprint, ring_height_of
-from beamloop.edge.sending.block import Block, State
+from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.channel import Channel
 from beamloop.edge.sending.delay import Delay
 from beamloop.edge.sending.dialling import Dialling
@@ -73,9 +73,6 @@ _DEADLY = (
     "If the nodes' logs show a crash, please report this as a bug."
 )
 _CLOSED = "The lane was closed first."
-_UNLIKE_ITS_ROWS = (
-    "They are counted, but a hit among them was none when its pixels were read again to be saved."
-)
 _OVERWRITTEN = (
     "Their pixels were changed while the lane was using them. Leave them alone until they are settled."
 )
@@ -338,9 +335,7 @@ class Lane:
         self._admit(at_once=True)
         if not at_once or self._outbox.release_kept_pixels(now):
             return
-        if self._held.counted:
-            self._shed(self._held.counted.oldest)
-        elif self._held.raw and self._held.raw.moving(now):
+        if self._held.raw and self._held.raw.moving(now):
             self._shed(self._held.raw.least_useful(now))
 
     def _shed(self, block: Block) -> None:
@@ -357,23 +352,15 @@ class Lane:
             elif not isinstance(outcome, Reduced):
                 log.debug("sending a block raw, after %r", outcome)
                 self._outbox.reduced(block, None, self._host.now())
-            elif block.state == State.REDUCING:
+            elif self._outbox.reduced(block, outcome.record, now := self._host.now()):
                 self._outbox.frame_bytes = outcome.raw_bytes // len(block.info)
-                self._note_record(block, outcome)
+                self._rows.add(block, outcome.record)
+                if lacks_pixels := outcome.rows_only and has_pixels(outcome.record):
+                    self._outbox.shed(block, now)
+                self._tell_reduced(block)
+                if lacks_pixels:
+                    self._lose(block, self._losses.note(block, now))
         self._hand_out()
-
-    def _note_record(self, block: Block, outcome: Reduced) -> None:
-        now = self._host.now()
-        if block.counted_hits is None:
-            self._rows.add(block, outcome.record)
-        elif (block.counted_hits & ~hits_in(outcome.record)).any():  # The rows that count would lack pixels.
-            self._give_up(block, _UNLIKE_ITS_ROWS)
-            return
-        if outcome.rows_only and has_pixels(outcome.record):
-            self._outbox.counted(block, hits_in(outcome.record), now)
-        else:
-            self._outbox.reduced(block, outcome.record, now)
-            self._tell_reduced(block)
 
     def _follow(self) -> None:
         """Act on the edge nodes' news, and tell them so once nothing is left to load."""

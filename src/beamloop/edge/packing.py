@@ -29,7 +29,6 @@ from beamloop.model.records import (
     ROW,
     Kind,
     Records,
-    RowFlag,
     Table,
     reduction_version,
     set_sent_tags,
@@ -121,12 +120,6 @@ def rows_alone(record: Packed) -> Packed:
 
 def has_pixels(record: Packed) -> bool:
     return len(record.payload) > 1
-
-
-def hits_in(record: Packed) -> npt.NDArray[np.bool_]:
-    """Which frames are hits, in what `pack_records` gave."""
-    rows = np.frombuffer(record.payload[0], ROW, record.message.count)
-    return np.asarray(rows["flags"] & RowFlag.HIT.value != 0)
 
 
 def join_rows(ticket: int, parts: Sequence[Packed], lane: int, tags: bytes, values: bytes = b"") -> Packed:

@@ -5,9 +5,6 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum, auto
 
-import numpy as np
-import numpy.typing as npt
-
 from beamloop.edge.loans import Loan
 from beamloop.edge.packing import Packed, Pixels
 from beamloop.model.records import Table
@@ -22,9 +19,6 @@ class State(Enum):
     DEFERRED = auto()  # It waits for word of the settings of its capture.
     RAW = auto()  # It waits for the lane's reducer, or to be sent raw.
     REDUCING = auto()
-    COUNTED = (
-        auto()
-    )  # Its rows have gone ahead, and its pixels wait until the reducer has nothing else to do.
     FOR_NODE = auto()  # It waits to be sent raw, since the lane cannot reduce it.
     SUSPECT = auto()  # Nodes have died with its raw frames, so it waits for a calm before its last try.
     RECORD = auto()  # It is reduced, and waits for credit.
@@ -45,8 +39,7 @@ NEXT_STATES: dict[State, set[State]] = {
     State.OFFERED: {State.DEFERRED, State.RAW},
     State.DEFERRED: {State.RAW, State.EXPIRED, State.SETTLED},
     State.RAW: {State.REDUCING, State.SENT, *_ANY_TIME},
-    State.REDUCING: {State.RAW, State.COUNTED, State.FOR_NODE, *_ANY_TIME},
-    State.COUNTED: {State.REDUCING, State.EXPIRED, State.SETTLED},
+    State.REDUCING: {State.RAW, State.FOR_NODE, *_ANY_TIME},
     State.FOR_NODE: {State.SENT, State.SUSPECT, *_ANY_TIME},
     State.SUSPECT: {State.FOR_NODE, *_ANY_TIME},
     State.RECORD: {State.SENT, *_ANY_TIME},
@@ -73,9 +66,6 @@ class Block:
     values: bytes = b""  # The frames' own: see `model.values`.
     queued_at: float = 0.0  # Since when it has waited in its present queue.
     was_reduced: bool = False
-    counted_hits: npt.NDArray[np.bool_] | None = (
-        None  # By frame, once it was searched without being compressed.
-    )
     was_sent: bool = False
     kept_once: bool = False  # A node has said that it has synced the record.
     rejections: int = 0

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from beamloop.config.detector import RECORDS_KEPT_S
 from beamloop.edge.packing import Packed
 from beamloop.edge.sending.block import NEXT_STATES, OVERHEAD_BYTES, Block, State
-from beamloop.edge.sending.send_order import TOO_LATE_S, TOO_LATE_SHARE, Queue, RecordOrder, SendOrder
+from beamloop.edge.sending.send_order import Queue, RecordOrder, SendOrder
 
 ROOMY_SHARE = 0.8  # Of the lane's memory.
 FULL_SHARE = 0.95
@@ -25,11 +25,10 @@ class Holdings:
         )  # Those of them that need the sender's pixels.
         self.raw, self.for_node = SendOrder(window_s), Queue(window_s)
         self.records = RecordOrder(self.records_kept_s)
-        self.deferred, self.counted, self.kept, self.expired = (Queue(window_s) for _ in range(4))
+        self.deferred, self.kept, self.expired = (Queue(window_s) for _ in range(3))
         self._queues = {
             State.DEFERRED: self.deferred,
             State.RAW: self.raw,
-            State.COUNTED: self.counted,
             State.FOR_NODE: self.for_node,
             State.RECORD: self.records,
             State.KEPT: self.kept,
@@ -95,14 +94,8 @@ class Holdings:
 
     def expire(self, block: Block, now: float) -> None:
         if not block.kept_once:
-            is_whole = block.ticket in self.unreduced and block.counted_hits is None
-            (self.raw if is_whole else self.records).lost(now)
+            (self.raw if block.ticket in self.unreduced else self.records).lost(now)
         self.move(block, State.EXPIRED, now)
-
-    def next_counted(self, now: float) -> Block | None:
-        """The oldest of those that can still be compressed within their window."""
-        since = now + min(TOO_LATE_S, TOO_LATE_SHARE * self.window_s) - self.window_s
-        return next((block for block in self.counted if block.offered_at >= since), None)
 
     def next_to_free(self, now: float) -> Block | None:
         """None once all fit their time and the memory. One that a node has kept need only be released."""
@@ -117,8 +110,6 @@ class Holdings:
             return self.kept.oldest
         if self._orphans:  # It probably still has its copy, and the others have none.
             return next(iter(self._orphans.values()))
-        if self.counted and self.counted.oldest.size_bytes:  # It is far larger than a record.
-            return self.counted.oldest
         # Neither raw blocks nor records may push the others out beyond half of the memory.
         if self.raw_bytes > self.record_bytes:
             return (
@@ -136,8 +127,6 @@ class Holdings:
         """Of the blocks that nobody has begun."""
         if orphan := next((block for block in self._orphans.values() if block.state == State.RECORD), None):
             return orphan
-        if self.counted:
-            return self.counted.oldest
         if self.raw and (self.raw_bytes > self.record_bytes or not self.records):
             return self.raw.least_useful(now)
         return self.records.oldest if self.records else None

@@ -34,7 +34,7 @@ class Losses:
         return [Alarm(Code.PIXELS_GIVEN_UP, alarm)] * (now < self._lost_at + ALARM_S)
 
     def _bottleneck(self, block: Block, now: float) -> str:
-        outbox, raw = self._outbox, not block.was_reduced and block.counted_hits is None
+        outbox, raw = self._outbox, not block.was_reduced
         if raw and outbox.reducing and not block.irreducible:
             return "They were not reduced in time. Give the lane more cores or threads, or use more lanes."
         takers = (channel for channel in outbox.channels if not channel.troubled)

@@ -6,8 +6,8 @@ its node has stopped making progress. So slow nodes cannot cause a storm of copi
 
 Raw blocks wait for the lane's reducer. They go to a node if the lane has none, or if it has fallen behind.
 
-A lane that is behind while pixels wait for a disk or a network counts first: it only searches its blocks, and their
-rows go ahead. Their pixels are compressed if it finds time for them within their window.
+A lane compresses every hit that may yet be saved, since pixels cannot be replaced. It only searches a block, and sends
+its rows, when it is behind and more records would be dropped anyway.
 """
 
 import math
@@ -16,9 +16,6 @@ from collections.abc import Callable, Iterable
 from itertools import chain, islice
 from operator import attrgetter
 from typing import NamedTuple
-
-import numpy as np
-import numpy.typing as npt
 
 from beamloop.edge.packing import Packed
 from beamloop.edge.protocol import Credit, Departure, Shortage
@@ -33,8 +30,6 @@ LEAST_PATIENCE_S, MOST_PATIENCE_S = 0.2, 1.0  # With a node that answers for no 
 BUSY_PATIENCE_S = 5.0  # With one that is getting on as fast as its disk or network allows.
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 BEHIND_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
-# A lane counts first once a block has waited so long, or half of its window. Sooner, a hiccup would cost pixels.
-COUNT_FIRST_AFTER_S = 0.5
 SHORTAGE_LASTS_S = 1.0  # A node's word of one comes and goes with each late save.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
 RAW_LATELY_S = 10.0
@@ -121,24 +116,19 @@ class Outbox:
         `share_in_use` is that of the lane's cores, with this block. Half of them are left to a node that needs them.
         """
         held = self.held
-        if not self.reducing or (share_in_use > KEPT_SHARE and self._node_needs_cores(now)):
+        if not (self.reducing and held.raw) or (share_in_use > KEPT_SHARE and self._node_needs_cores(now)):
             return None
-        if block := held.raw.next(now) if held.raw else held.next_counted(now):
-            held.move(block, State.REDUCING, now)
+        held.move(block := held.raw.next(now), State.REDUCING, now)
         return block
 
-    def counts_first(self, blocks: Iterable[Block], now: float) -> bool:
-        """Whether only to search them, since others wait to be counted and more records would only wait too."""
-        raw, after_s = self.held.raw, min(COUNT_FIRST_AFTER_S, self.held.window_s / 2)
-        is_behind = bool(raw) and now > raw.oldest.queued_at + after_s
-        are_new = not any(it.was_sent or it.counted_hits is not None for it in blocks)
-        return is_behind and are_new and self._pixels_wait(now)
-
-    def counted(self, block: Block, hits: npt.NDArray[np.bool_], now: float) -> None:
-        """It was only searched, and had these hits."""
-        block.counted_hits = hits
-        self.held.raw.done(now)
-        self.held.move(block, State.COUNTED, now)
+    def spares_pixels(self, blocks: Iterable[Block], now: float) -> bool:
+        """Whether to find only their peaks, since compressing them would cost other frames and save no more pixels."""
+        held = self.held
+        # A node may soon take more again. So its pace counts only once frames are being lost whole.
+        is_in_vain = held.full_of_records or (
+            held.raw.losing(now) and self._pixels_wait(now) and held.records.outlasts_its_window(now)
+        )
+        return is_in_vain and self.reducer_behind(now) and not any(it.was_sent for it in blocks)
 
     def put_back(self, block: Block, now: float) -> None:
         if block.state == State.REDUCING:

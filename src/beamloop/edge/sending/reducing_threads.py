@@ -59,7 +59,7 @@ class ReducingThreads:
 
     def start_work(self) -> None:
         """Call it whenever a block may have become due."""
-        if not (self._outbox.held.raw or self._outbox.held.counted):
+        if not self._outbox.held.raw:
             return
         allowed = min(self._outbox.threads, self._outbox.cores / self._demand)
         while self._tasks and self._busy < allowed and (blocks := self._take(allowed)):
@@ -115,7 +115,7 @@ class ReducingThreads:
                 reducer = keeping(
                     reducer, in_doubt=policy.in_doubt(now) or is_due, has_room=policy.has_room(now) or is_due
                 )
-                if rows_only := self._outbox.counts_first(blocks, now) and hasattr(reducer, "without_pixels"):
+                if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(reducer, "without_pixels"):
                     reducer = reducer.without_pixels()
                 async with asyncio.timeout(HUNG_AFTER_S):
                     outcomes = await self._readers.compute(blocks, self._reduce_and_time, reducer, blocks)

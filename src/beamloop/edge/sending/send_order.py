@@ -34,6 +34,7 @@ LAST_MOMENT_SHARE = (
 )
 # Losses count as an overload once they have gone on for so long, and until they have paused as long.
 QUIET_S = 1.0
+RECORDS_PACE_OVER_S = 5.0  # A full disk makes room a file at a time, so records leave in bursts.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 
 
@@ -208,6 +209,7 @@ class RecordOrder(Queue):
         # Both are by `queued_at`, and are cleared of older records when they are asked for their first.
         self._live: OrderedDict[int, Block] = OrderedDict()
         self._new: OrderedDict[int, Block] = OrderedDict()
+        self._answered = RateMeter(RECORDS_PACE_OVER_S)
 
     def add(self, block: Block) -> None:
         super().add(block)
@@ -218,6 +220,15 @@ class RecordOrder(Queue):
         super().discard(ticket)
         self._live.pop(ticket, None)
         self._new.pop(ticket, None)
+
+    def done(self, now: float) -> None:
+        super().done(now)
+        self._answered.note(now)
+
+    def outlasts_its_window(self, now: float) -> bool:
+        """Whether more records wait than nodes would take, at their recent pace, in the time for which one is kept."""
+        has_a_pace = bool(self) and now > self.oldest.queued_at + RECORDS_PACE_OVER_S
+        return has_a_pace and len(self) > self._answered.per_s(now) * self.window_s
 
     def first_new(self, now: float) -> Block | None:
         """The one that has waited longest, of those that are no part of a backlog."""
