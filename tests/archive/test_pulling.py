@@ -91,6 +91,36 @@ def test_pixels_fill_the_link_and_yield_to_peak_lists_through_a_brown_out():
     assert np.percentile(trips_s[50:1050], 99) < 0.15
 
 
+@pytest.mark.parametrize("runs_s", [0.001, 0.01])
+def test_archive_nodes_that_often_wait_for_a_core_do_not_take_that_for_a_full_link(runs_s):
+    site = Site(archives=2, hit_bytes=45_000)
+    world, link = site.world, site.world.link
+
+    async def keep_waiting(name):
+        while True:
+            world.pause(name)
+            await asyncio.sleep(world.random.uniform(0.02, 0.06))
+            world.resume(name)
+            await asyncio.sleep(runs_s)
+
+    async def story():
+        await site.start()
+        world.set_link_down(True)
+        await site.beam(12, blocks_per_s=180)
+        link.bytes_per_s = 12e6
+        world.set_link_down(False)
+        await asyncio.sleep(2)
+        waits = [asyncio.create_task(keep_waiting(node.name)) for node in site.archives]
+        await asyncio.sleep(1)
+        before = link.carried_bytes
+        await asyncio.sleep(4)
+        for wait in waits:
+            wait.cancel()
+        return (link.carried_bytes - before) / link.bytes_per_s / 4
+
+    assert world.run(story()) > 0.85
+
+
 def test_bursts_on_a_link_with_room_are_spread_out_and_do_not_open_the_window():
     """All of the window may be on its way when the link slows. Here 100 kB cross in one round trip of four."""
     window = Window()

@@ -409,7 +409,9 @@ class Archive:
     async def _probe_forever(self, tasks: asyncio.TaskGroup) -> None:
         probed_at = self._host.now()
         for turn in itertools.count():
+            wakes_at = self._host.now() + BUSY_PROBE_S
             await asyncio.sleep(BUSY_PROBE_S)
+            self._window.woke(self._host.now() - wakes_at, self._host.now())
             due = self._window.crossing_bytes or self._host.now() > probed_at + IDLE_PROBE_S
             if due and (sources := [source for source in self._sources if source.holdings]):
                 probed_at = self._host.now()

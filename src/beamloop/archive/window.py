@@ -3,6 +3,9 @@
 Peak lists wait in the same queue as pixels, so the window follows the round trip of small probes: it aims at a queue
 of `TARGET_QUEUE_S`, which keeps the link busy and costs a peak list little. Every archive node sees the same queue, so
 they back off together without talking to each other.
+
+A node that is short of processor time reads the answers late, which says nothing of the link. So it allows as much more
+delay as its own timers have lately shown.
 """
 
 import math
@@ -20,6 +23,7 @@ REBASE_AFTER_S = 2.0
 # when the link slows, so it grows only while this share of it is in use on average.
 LEAST_USE = 0.8
 USE_MEMORY_S = 0.25
+MOST_OWN_DELAY_S, OWN_DELAY_MEMORY_S = 0.05, 0.25
 
 
 class Window:
@@ -36,6 +40,12 @@ class Window:
         self._limited = False  # Since the last probe, the window has held something back.
         self._shut_since = math.inf
         self._mean_use = 0.0
+        self._own_delay_s, self._woke_at = 0.0, -math.inf
+
+    def woke(self, late_s: float, now: float) -> None:
+        """A timer of this process was so late."""
+        faded_s = self._own_delay_s * math.exp((self._woke_at - now) / OWN_DELAY_MEMORY_S)
+        self._own_delay_s, self._woke_at = max(faded_s, min(late_s, MOST_OWN_DELAY_S)), now
 
     def admit(self, size_bytes: int, now: float) -> bool:
         """If true, the bytes count as crossing until `arrived`. An empty window admits anything."""
@@ -43,7 +53,7 @@ class Window:
         if (
             self.crossing_bytes
             and self._unanswered
-            and now - self._unanswered[0] > self._base_s + LATE_QUEUE_S
+            and now - self._unanswered[0] > self._base_s + self._own_delay_s + LATE_QUEUE_S
         ):
             return False
         if self.crossing_bytes and self.crossing_bytes + size_bytes / 2 > self.size_bytes:
@@ -65,7 +75,7 @@ class Window:
         self._probes.append(round_trip_s)
         self.round_trip_s = min(self._probes)
         self._base_s = min(self._base_s, round_trip_s)
-        aim_s = self._base_s + TARGET_QUEUE_S
+        aim_s = self._base_s + self._own_delay_s + TARGET_QUEUE_S
         # Scaling the window by this ratio would meet the aim. Each probe takes a part of that step.
         ratio = min(aim_s / max(self.round_trip_s, 1e-6), 2.0)
         part = min((now - self._probed_at) / aim_s, 1.0)
@@ -75,7 +85,7 @@ class Window:
             self.size_bytes = max(self.size_bytes * ratio ** (FALL_GAIN * part), LEAST_BYTES)
         elif self._limited and self._mean_use >= LEAST_USE:
             # An empty queue says nothing of how much room there is, so the step is large on a long route too.
-            ratio = max(ratio, 1 + (aim_s - self.round_trip_s) / TARGET_QUEUE_S / 3)
+            ratio = max(ratio, 1 + (aim_s - self.round_trip_s) / (aim_s - self._base_s) / 3)
             # The added term evens out the shares of several nodes.
             grown = self.size_bytes * ratio ** (RISE_GAIN * part) + LEAST_BYTES * part / 2
             self.size_bytes = min(grown, MOST_BYTES)
