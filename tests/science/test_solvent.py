@@ -9,13 +9,22 @@ from beamloop.science.reduction.solvent import SolventRing
 from tests.science.frames import detector, numbered, water
 
 
-def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0, flag=RowFlag.NO_SOLVENT, ring=None):
-    """For each frame, whether it gets this flag. `overlap` is that of the jet with the beam."""
+def flagged(overlap, hit_rate=0.25, air=0.3, flux=1.0, flag=RowFlag.NO_SOLVENT, ring=None, order=None):
+    """For each frame, whether it gets this flag. `overlap` is that of the jet with the beam.
+
+    With `order`, the frames come at 200 Hz and are reduced one by one in that order.
+    """
     random, rows = np.random.default_rng(1), np.zeros(len(overlap), ROW)
     rows["monitor"], rows["n_found"] = 1, 30 * (random.random(len(rows)) < hit_rate * overlap)
     rows["solvent"] = 2 * overlap * flux + random.uniform(0, 0.02, len(rows))
     rows["background"] = (air + 0.7 * overlap) * flux
-    (ring or SolventRing(256 * 256)).flag_absent(rows, 12)
+    ring = ring or SolventRing(256 * 256)
+    if order is None:
+        ring.flag_absent(1, rows, 12)
+    else:
+        rows["frame"], rows["time_s"] = np.arange(len(rows)), np.arange(len(rows)) / 200
+        for frame in order(rows):
+            ring.flag_absent(1, rows[frame : frame + 1], 12)
     return rows["flags"] & flag.value != 0
 
 
@@ -88,6 +97,26 @@ def test_a_dry_sample_that_has_given_crystals_may_run_out_of_them():
 def test_buffer_in_a_much_thinner_jet_is_unknown_and_not_off():
     ring = drifting(0, left=0.2)
     assert flagged(ring, 0.25 * (ring == 1), flag=RowFlag.JET_UNKNOWN)[2002:].all()
+
+
+def with_a_backlog(late_s):
+    """The first 40 ms of each period are reduced at once, and the others so much later."""
+    return lambda rows: np.argsort(rows["time_s"] + late_s * (rows["time_s"] % 0.3618 > 0.04))
+
+
+@pytest.mark.parametrize("late_s", [0.0, 0.35, 1.0, 4.5])
+@pytest.mark.parametrize("stops_at", [2000, 2020, 2040, 2060])
+def test_frames_are_judged_by_the_jet_of_their_own_time_when_newer_ones_are_reduced_first(late_s, stops_at):
+    jet = np.r_[np.ones(stops_at), np.zeros(2000), np.ones(2000)]
+    off = flagged(jet, hit_rate=0.9, order=with_a_backlog(late_s))
+    assert off[jet == 0].mean() > 0.99 and off[jet == 1].mean() < 0.02
+
+
+def test_hits_that_other_threads_always_overtake_still_prove_a_sample_without_a_ring():
+    def hits_are_slower(rows):
+        return np.argsort(rows["frame"] + 3.5 * (rows["n_found"] > 0))
+
+    assert not flagged(np.full(5000, 1e-9), hit_rate=1e8, order=hits_are_slower).any()
 
 
 def restarted(**unit):

@@ -368,7 +368,7 @@ class Reducer:
         n_details, n_kept = _veto(
             run, found, hot, thresholds.min_peaks, self._sample_limit, rows, details, kept
         )
-        self.solvent_ring.flag_absent(rows, thresholds.min_peaks)
+        self.solvent_ring.flag_absent(run, rows, thresholds.min_peaks)
         if n_details:
             self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
         return details[:n_details], kept[:n_kept], found, hot

@@ -10,6 +10,10 @@ has fallen: crystals that keep coming, and a lower ring that lasts, unless the c
 
 Two states look the same with and without a jet: a weak ring that came just as the crystals stopped, and neither ring
 nor crystals since the start. Their frames are flagged too, so that they give no rate, and the blanks get `JET_UNKNOWN`.
+
+A lane that is behind reduces new frames before old ones. So the state is kept as it was after each recent call, and a
+call goes on from that of the nearest frames that were captured before its own. Frames that another thread has only just
+overtaken go on from that thread's state, or the slower hits would be heard less than the blanks.
 """
 
 import math
@@ -29,6 +33,7 @@ _STATE = np.dtype(
         ("steady", "?"),  # The ring has been seen in many frames in a row, so its absence means something.
         ("present_in_a_row", "<i8"),
         ("absent_in_a_row", "<i8"),
+        ("absent_from", "<i8"),  # The first frame of that row.
         ("hits_in_a_row", "<i8"),
         ("hits_flagged", "<i8"),
         ("hits", "<i8"),
@@ -44,6 +49,7 @@ _STATE = np.dtype(
     ],
     align=True,
 )
+_END = np.dtype([("run", "<i8"), ("frame", "<i8"), ("time_s", "<f8")])  # The newest frame that a state has heard.
 _HEIGHTS = ["solvent", "background", "highest_solvent", "highest_background"]
 _MOST_AVERAGED = 64
 _STEADY_AFTER, _OFF_AFTER = 8, 2
@@ -56,6 +62,7 @@ _LOWER_RING_AFTER = 5 * _MOST_AVERAGED  # By then the recent height holds under 
 _BLANKS_BEFORE_DOUBT = 100  # At a start without a ring. A dry sample mostly gives a hit by then.
 # A trace is over this share of the greatest height, and of a pixel's noise. No ring gives up to a fifth of that noise.
 _TRACE_OF_HIGHEST, _TRACE_OF_NOISE = 0.05, 0.25
+_STATES_KEPT, _OVERTAKEN_S = 1024, 0.05
 _SHELLS = 16  # The ring's height is measured on about one of so many parts of the detector.
 
 
@@ -65,12 +72,15 @@ class SolventRing:
     def __init__(self, n_pixels: int, *, calibrated: bool = False) -> None:
         """`n_pixels` counts those that no mask hides. A mask changes the height, which holds for one `view`."""
         self._shell_pixels, self.view = n_pixels / _SHELLS, (n_pixels, calibrated)
-        self._state = np.zeros(1, _STATE)
+        self._states = np.zeros(_STATES_KEPT, _STATE)
+        self._ends = np.zeros(_STATES_KEPT, _END)
+        self._ends["run"] = np.iinfo(np.int64).max
+        self._latest = np.zeros(1, np.int64)  # The place of the one that was made last.
         self._told: RingHeight | None = None
 
     def height(self) -> RingHeight | None:
         """None until its own frames have shown it. The answer stays the same while the ring hardly changes."""
-        state = self._state.copy()[0]
+        state = self._states[self._latest][0]
         if state["own"]:
             known = state["steady"] and state["averaged"] == _MOST_AVERAGED
             now = RingHeight(*self.view, *(float(state[name]) for name in _HEIGHTS if known))
@@ -81,20 +91,43 @@ class SolventRing:
     def inherit(self, height: RingHeight) -> None:
         """Judge by the height that another process measured, unless there is one already."""
         if (height.n_pixels, height.calibrated) == self.view and height.highest_solvent > 0:
-            state = self._state[0]
-            if not (state["own"] or state["highest_solvent"]):
-                # In one step, since other threads may be reducing.
-                heights = [getattr(height, name) for name in _HEIGHTS]
-                fields = ["steady", "averaged", "recent_solvent", "recent_background", *_HEIGHTS]
-                self._state[fields] = (True, _MOST_AVERAGED, *heights[:2], *heights)
+            heights = [getattr(height, name) for name in _HEIGHTS]
+            fields = ["steady", "averaged", "recent_solvent", "recent_background", *_HEIGHTS]
+            lacking = ~self._states["own"] & (self._states["highest_solvent"] == 0)
+            # In one step, since other threads may be reducing.
+            self._states[fields][lacking] = (True, _MOST_AVERAGED, *heights[:2], *heights)
 
-    def flag_absent(self, rows: Table, min_peaks: int) -> None:
-        _follow_ring(rows, min_peaks, self._shell_pixels, self._state)
+    def flag_absent(self, run: int, rows: Table, min_peaks: int) -> None:
+        if len(rows):
+            _follow_ring(run, rows, min_peaks, self._shell_pixels, self._states, self._ends, self._latest)
+
+
+@step(forceinline=True)
+def _branch_off(run: int, rows: Table, states: Table, ends: Table, latest: Table) -> int:
+    """The place of a new copy of the state before these frames. If none is known, it is a copy of the latest."""
+    first, last = rows[0], rows[len(rows) - 1]
+    before, nearest_run, nearest_frame = latest[0], -1, -1
+    for age in range(_STATES_KEPT):
+        place = (latest[0] + _STATES_KEPT - age) % _STATES_KEPT
+        end = ends[place]
+        is_before = end["run"] < run or (end["run"] == run and end["frame"] <= first["frame"])
+        has_overtaken = end["run"] == run and abs(end["time_s"] - first["time_s"]) < _OVERTAKEN_S
+        if (is_before or has_overtaken) and (end["run"], end["frame"]) > (nearest_run, nearest_frame):
+            before, nearest_run, nearest_frame = place, end["run"], end["frame"]
+    place = (latest[0] + 1) % _STATES_KEPT
+    latest[0], states[place], ends[place] = place, states[before], ends[before]
+    if nearest_run != run:
+        states[place]["absent_from"] = 0
+    if nearest_run != run or nearest_frame <= last["frame"]:
+        ends[place]["run"], ends[place]["frame"], ends[place]["time_s"] = run, last["frame"], last["time_s"]
+    return place
 
 
 @kernel(nogil=False)
-def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table) -> None:
-    state = states[0]
+def _follow_ring(
+    run: int, rows: Table, min_peaks: int, shell_pixels: float, states: Table, ends: Table, latest: Table
+) -> None:
+    state = states[_branch_off(run, rows, states, ends, latest)]
     for row in rows:
         if row["monitor"] <= 0:
             continue
@@ -102,6 +135,8 @@ def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table
         if state["highest_solvent"]:
             _revise_usual_height(state)
         has_gone = state["steady"] and state["absent_in_a_row"] >= _OFF_AFTER
+        if has_gone and row["frame"] < state["absent_from"]:  # It was captured while the jet still ran.
+            continue
         if has_gone or _has_shown_nothing(state):
             row["flags"] |= RowFlag.NO_SOLVENT.value
             is_blank = not row["flags"] & RowFlag.HIT.value
@@ -123,6 +158,8 @@ def _follow_ring(rows: Table, min_peaks: int, shell_pixels: float, states: Table
             and row["signal"] < row["solvent"] * shell_pixels
         ):
             _observe(row["solvent"], row["background"], state)
+            if state["absent_in_a_row"] == 1:
+                state["absent_from"] = row["frame"]
 
 
 @step(forceinline=True)
