@@ -8,7 +8,7 @@ import pytest
 from beamloop.net import core_claims
 from beamloop.net.core_claims import CLAIM_LASTS_S, CoreClaims
 from beamloop.refine.protocol import Priority
-from beamloop.refine.slots import MOST_GIVEN_S, TRICKLE_EVERY_S, URGENT_PROCESSOR_S
+from beamloop.refine.slots import MOST_GIVEN_S, TRICKLE_EVERY_S, URGENT_PROCESSOR_S, URGENT_SHARE
 from tests.refine.test_brokers_and_workers import Site
 
 BACKFILL, URGENT = range(3000), range(5000, 5600)
@@ -37,12 +37,28 @@ def test_only_the_first_hits_that_a_verdict_waits_for_go_at_full_speed_while_the
         site.submit(URGENT, Priority.URGENT)
         assert await site.answered(URGENT[:FIRST_URGENT_HITS]) < 2
         await claiming
-        assert len(site.outcomes) < 1.3 * FIRST_URGENT_HITS
+        assert len(site.outcomes) < (1.3 + 5 * URGENT_SHARE / URGENT_PROCESSOR_S) * FIRST_URGENT_HITS
         assert 3 <= len(site.outcomes.keys() & {*BACKFILL}) <= 5 / TRICKLE_EVERY_S + 1
         assert await site.answered([*URGENT, *BACKFILL]) < 10
 
     site.run(story)
     assert set(site.tries.values()) == {1}
+
+
+def test_hits_that_a_verdict_waits_for_keep_a_share_of_a_core_however_many_came_before(monkeypatch):
+    site = Site(workers=1, slots=4)
+    monkeypatch.setattr(time, "process_time", lambda: len(site.tries) * 0.0005)
+
+    async def story():
+        claiming = asyncio.create_task(keep_claiming(site.world.hosts["worker0"], 15))
+        await asyncio.sleep(0.2)
+        site.submit(BACKFILL, Priority.URGENT)
+        await asyncio.sleep(5)
+        before = len(site.outcomes)
+        await claiming
+        assert 0.015 < (len(site.outcomes) - before) * 0.0005 / 10 < 0.04
+
+    site.run(story)
 
 
 def test_a_worker_on_another_machine_takes_the_backfill_of_one_that_gives_way():

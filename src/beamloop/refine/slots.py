@@ -5,8 +5,8 @@ otherwise wait, but only once, or a hit that hangs might never reach its limit. 
 overrun badly, it steps aside: it goes on until its time limit, but no longer counts, so that hits which hang cannot
 block the worker. At most `max(slots, 8)` tries stand aside at once.
 
-While a lane on the machine claims its cores, hits only trickle, but for the first that a verdict waits for. They can
-be indexed later, and the lane's frames cannot. On a machine that is too small for good, the worker takes turns with
+While a lane on the machine claims its cores, hits only trickle, and those that a verdict waits for get a small share of
+a core. They can be indexed later, and the lane's frames cannot. On a machine that is too small for good, the worker takes turns with
 the lane, so that results still become final.
 """
 
@@ -22,8 +22,8 @@ _URGENT_WAIT_S = 0.2  # A shorter wait is not worth the work that would be throw
 _OVERTAKEN_COSTS = 4
 _LEAST_ASIDE = 8
 TRICKLE_EVERY_S = 1.0  # Or as often as one hit takes. A worker that answered nothing would be called stuck.
-# Urgent hits may take so much processor time before they trickle too, and again after such a time without any.
-URGENT_PROCESSOR_S, URGENT_PAUSE_S = 0.15, 0.5
+# Urgent hits may take this share of a core, and save up so much processor time. Beyond that they trickle too.
+URGENT_SHARE, URGENT_PROCESSOR_S = 0.025, 0.15
 MOST_GIVEN_S = 20.0  # A worker gives way for at most so much longer than it has lately worked.
 _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
@@ -41,18 +41,20 @@ class Slots:
         self.cost_s = 1.0  # Until it is known, nothing is held beyond the slots.
         self._timed = 0
         self._giving_way = False
-        self._trickled_at = self._urgent_at = -math.inf
-        self._processor_s = self._urgent_until_s = self._given_s = 0.0
+        self._trickled_at = -math.inf
+        self._processor_s = self._given_s = 0.0
+        self._for_urgent_s = URGENT_PROCESSOR_S  # The processor time that is left to them.
         self._noted_at = math.inf
 
     def note_machine(self, processor_s: float, now: float, *, is_claimed: bool) -> None:
         """`processor_s` is what the whole worker has used so far."""
         passed_s = max(now - self._noted_at, 0.0)
-        if self._giving_way:
-            self._given_s += passed_s
-        else:
-            self._given_s = max(self._given_s - passed_s, 0.0)
-            self._urgent_until_s += processor_s - self._processor_s
+        self._given_s = max(self._given_s + (passed_s if self._giving_way else -passed_s), 0.0)
+        has_urgent = self._backlog.waiting[Priority.URGENT] or any(
+            job.priority == Priority.URGENT for job, _ in self._running.values()
+        )
+        used_s = processor_s - self._processor_s if self._giving_way and has_urgent else 0.0
+        self._for_urgent_s = min(self._for_urgent_s + URGENT_SHARE * passed_s, URGENT_PROCESSOR_S) - used_s
         self._giving_way = is_claimed and self._given_s < MOST_GIVEN_S
         self._processor_s, self._noted_at = processor_s, now
 
@@ -112,11 +114,7 @@ class Slots:
             self._learn(held_s, memory=self._count)
 
     def _start_next(self, now: float) -> Job | None:
-        if is_urgent := bool(self._backlog.waiting[Priority.URGENT]):
-            if now > self._urgent_at + URGENT_PAUSE_S:
-                self._urgent_until_s = self._processor_s + URGENT_PROCESSOR_S
-            self._urgent_at = now
-        if self._giving_way and not (is_urgent and self._processor_s < self._urgent_until_s):
+        if self._giving_way and not (self._backlog.waiting[Priority.URGENT] and self._for_urgent_s > 0):
             if now < self._trickled_at + max(TRICKLE_EVERY_S, self.cost_s):
                 return None
             self._trickled_at = now
