@@ -10,6 +10,7 @@ import threading
 import time
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -21,6 +22,7 @@ from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.transport.bulk import BulkConnection
 from beamloop.net.transport.channel import Channel, open_tls
+from beamloop.net.transport import sockets
 from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.sim.virtual import World
@@ -127,6 +129,16 @@ def test_a_path_is_free_while_the_peer_is_slow_to_read_and_not_while_the_network
             return path_is_free(sock)
 
     assert after_filling(1 << 30) and not after_filling(2000)
+
+
+@pytest.mark.parametrize(
+    ("round_trip_us", "unsent_bytes", "is_free"),
+    [(5000, 0, True), (30_000, 0, False), (5000, 1 << 20, False)],
+)
+def test_late_acknowledgements_alone_do_not_show_a_full_network(round_trip_us, unsent_bytes, is_free):
+    """The first figures are those of a loopback connection whose reader was waiting for a core."""
+    info = sockets._TCP_INFO.pack(65483, 64, round_trip_us, 1 << 30, unsent_bytes, 7, 32 << 20)
+    assert path_is_free(Mock(getsockopt=lambda *_: info)) == is_free
 
 
 def test_bytes_on_their_way_show_a_full_network_only_once_they_have_waited():

@@ -115,7 +115,9 @@ class ReducingThreads:
                 reducer = keeping(
                     reducer, in_doubt=policy.in_doubt(now) or is_due, has_room=policy.has_room(now) or is_due
                 )
-                if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(reducer, "without_pixels"):
+                if rows_only := self._outbox.spares_pixels(blocks, now) and hasattr(
+                    reducer, "without_pixels"
+                ):
                     reducer = reducer.without_pixels()
                 async with asyncio.timeout(HUNG_AFTER_S):
                     outcomes = await self._readers.compute(blocks, self._reduce_and_time, reducer, blocks)

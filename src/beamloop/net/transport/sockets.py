@@ -25,6 +25,7 @@ FRAME_BUFFER_BYTES = 2 << 20
 _TCP_INFO = struct.Struct("16xI4xI40xI48xQ16xII76xI")
 _TCP_MOVED = struct.Struct("120x2Q")  # Of the same: the acknowledged bytes, and the received ones.
 _SO_MAX_PACING_RATE = 47
+_FULL_QUEUE_S = 0.01
 _EVERY_INTERFACE = "0.0.0.0"
 AT_ONCE_BYTES = 64 << 10  # Copying this much takes less time than waking a thread, or winning the GIL back.
 
@@ -110,6 +111,7 @@ class Delivery(NamedTuple):
     packet_bytes: int
     is_backlogged: bool  # It has not delivered all that it was given.
     waits_for_peer: bool  # The peer reads too slowly.
+    has_unsent: bool = True  # TCP holds back some of what it was given.
 
 
 def delivery_of(sock: socket.socket) -> Delivery | None:
@@ -122,9 +124,8 @@ def delivery_of(sock: socket.socket) -> Delivery | None:
     waits_for_peer = window_bytes < (in_flight + 1) * packet_bytes
     queue_s = 0.0 if waits_for_peer else max(round_trip_us - least_us, 0) / 1e6
     # The peer may put off its acknowledgement of the last two packets.
-    return Delivery(
-        delivered_bytes, queue_s, packet_bytes, bool(unsent_bytes or in_flight > 2), waits_for_peer
-    )
+    is_backlogged = bool(unsent_bytes or in_flight > 2)
+    return Delivery(delivered_bytes, queue_s, packet_bytes, is_backlogged, waits_for_peer, unsent_bytes > 0)
 
 
 def moved_bytes(sock: socket.socket) -> int:
@@ -138,10 +139,13 @@ def moved_bytes(sock: socket.socket) -> int:
 def path_is_free(sock: socket.socket) -> bool:
     """Whether the network holds nothing up: it has delivered what it was given, or the peer reads too slowly.
 
+    A reader that waits for a core also puts off its acknowledgements. TCP has then sent all, and shows no queue.
     False if that is not known.
     """
-    delivery = delivery_of(sock)
-    return delivery is not None and (delivery.waits_for_peer or not delivery.is_backlogged)
+    if (delivery := delivery_of(sock)) is None:
+        return False
+    is_held_up = delivery.is_backlogged and (delivery.has_unsent or delivery.queue_s > _FULL_QUEUE_S)
+    return delivery.waits_for_peer or not is_held_up
 
 
 def set_pace(sock: socket.socket, bytes_per_s: float) -> None:

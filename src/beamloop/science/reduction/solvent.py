@@ -49,7 +49,9 @@ _STATE = np.dtype(
     ],
     align=True,
 )
-_END = np.dtype([("run", "<i8"), ("frame", "<i8"), ("time_s", "<f8")])  # The newest frame that a state has heard.
+_END = np.dtype(
+    [("run", "<i8"), ("frame", "<i8"), ("time_s", "<f8")]
+)  # The newest frame that a state has heard.
 _HEIGHTS = ["solvent", "background", "highest_solvent", "highest_background"]
 _MOST_AVERAGED = 64
 _STEADY_AFTER, _OFF_AFTER = 8, 2
