@@ -20,9 +20,9 @@ from beamloop.model.records import BatchId
 from beamloop.net import compiled, wire
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.corruption import corruption_alarms
+from beamloop.net.transport import sockets
 from beamloop.net.transport.bulk import BulkConnection
 from beamloop.net.transport.channel import Channel, open_tls
-from beamloop.net.transport import sockets
 from beamloop.net.transport.sockets import path_is_free
 from beamloop.net.trust.credentials import Credentials, make_credentials
 from beamloop.sim.virtual import World
