@@ -41,6 +41,8 @@ The claim reaches only processes of the lane's own user that share its `/dev/shm
 
 ## A lane counts first
 
+**This was undone before any release, since [it cost pixels](bugs/N3861-counting-first-cost-pixels.md).** Only the last paragraph still holds.
+
 A lane used to search without compressing only when the pixels were sure to be dropped, and that rule [hardly ever applied](lanes-that-share-their-cores.md).
 Now it does so when a block has waited for 0.5 s, its records are late, and its node names a disk or a network. The rows go ahead, and **the block stays raw for the rest of its window.**
 It is compressed if the reducer has nothing else to do by then. So nothing has to be forecast: in a long surge no block is searched twice, and a short one costs no pixels.

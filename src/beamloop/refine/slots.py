@@ -6,8 +6,8 @@ overrun badly, it steps aside: it goes on until its time limit, but no longer co
 block the worker. At most `max(slots, 8)` tries stand aside at once.
 
 While a lane on the machine claims its cores, hits only trickle, and those that a verdict waits for get a small share of
-a core. They can be indexed later, and the lane's frames cannot. On a machine that is too small for good, the worker takes turns with
-the lane, so that results still become final.
+a core. They can be indexed later, and the lane's frames cannot. On a machine that is too small for good, the
+worker takes turns with the lane, so that results still become final.
 """
 
 import math
