@@ -110,7 +110,7 @@ def _branch_off(run: int, rows: Table, states: Table, ends: Table, latest: Table
     first, last = rows[0], rows[len(rows) - 1]
     before, nearest_run, nearest_frame = latest[0], -1, -1
     for age in range(_STATES_KEPT):
-        place: int = (latest[0] + _STATES_KEPT - age) % _STATES_KEPT
+        place = (latest[0] + _STATES_KEPT - age) % _STATES_KEPT
         end = ends[place]
         is_before = end["run"] < run or (end["run"] == run and end["frame"] <= first["frame"])
         has_overtaken = end["run"] == run and abs(end["time_s"] - first["time_s"]) < _OVERTAKEN_S
@@ -122,7 +122,7 @@ def _branch_off(run: int, rows: Table, states: Table, ends: Table, latest: Table
         states[place]["absent_from"] = 0
     if nearest_run != run or nearest_frame <= last["frame"]:
         ends[place]["run"], ends[place]["frame"], ends[place]["time_s"] = run, last["frame"], last["time_s"]
-    return place
+    return int(place)
 
 
 @kernel(nogil=False)
