@@ -6,4 +6,6 @@ On real processes, that took all 25 hits of which a second record at another ene
 
 A number of peaks now tells frames apart only in rows with the frame's own energy, or with exactly the epoch's.
 
+Since [N3802](N3802-a-hit-that-was-reduced-twice-was-disputed.md), the number of peaks tells nothing in any row.
+
 Test: `tests/edge/test_knob_energy.py::test_a_hit_that_was_counted_at_two_energies_is_one_frame_whatever_peaks_each_found`.

@@ -185,13 +185,11 @@ def test_a_hit_that_was_counted_at_two_energies_is_one_frame_whatever_peaks_each
         lower = await it.change(set={"photon_ev": 6000.3})
         rows = (await it.record(lower.first_frame, 6000.3)).rows.repeat(2)
         rows["n_peaks"][1] -= 1
-        assert disputed_frames(traits_of(rows, lower)).tolist() == [lower.first_frame]
-        for other_ev in -8000, np.nan:  # The knob's earlier energy, and the geometry's.
+        for other_ev in -6000.3, -8000, np.nan:  # The knob's energy, its earlier one, and the geometry's.
             rows["photon_ev"][1] = other_ev
-            for epoch in lower, it.map.epochs[lower.number - 1]:
-                assert not len(disputed_frames(traits_of(rows, epoch)))
-        rows["photon_ev"] = 5000  # The frames' own, at which every reducer counts.
-        assert len(disputed_frames(traits_of(rows, lower))) == 1
+            assert not len(disputed_frames(traits_of(rows)))
+        rows["time_s"][1] += 0.001
+        assert disputed_frames(traits_of(rows)).tolist() == [lower.first_frame]
 
     it.run(story)
 

@@ -63,9 +63,10 @@ def with_a_peak_less(frame):
     return dataclasses.replace(records, details=records.details[:-1])
 
 
-def test_a_resent_hit_from_which_another_reducer_has_taken_a_hot_pixel_stays_a_hit():
+@pytest.mark.parametrize("n_hot", [1, 0], ids=["a hot pixel", "another pedestal"])
+def test_a_resent_hit_in_which_another_reducer_has_found_other_peaks_stays_a_hit(n_hot):
     again = with_a_peak_less(3)
-    again.rows["n_hot"] = 1
+    again.rows["n_hot"] = n_hot
     totals = join_of([epoch(0, 0, 5)], None, frame_records([3], hit=True), again).entries_by_epoch[0].totals
     assert (totals["disputed"], totals["hits"], totals["usable_hits"]) == (0, 1, 1)
 
@@ -93,11 +94,7 @@ def test_the_ledger_the_recount_and_exports_find_the_same_disputes_in_any_order(
         recount.add(BatchId(1, len(batches)), records)
         batches.append(records)
     by_frame = {frame: [it for it in drawn if it[0] == frame] for frame, *_ in drawn}
-    disputed = {
-        frame
-        for frame, its in by_frame.items()
-        if len({it[2] for it in its}) > 1 or {it[1] for it in its if not it[3]} >= {"hit", "other peaks"}
-    }
+    disputed = {frame for frame, its in by_frame.items() if len({it[2] for it in its}) > 1}
     hits = {frame for frame, kind, *_ in drawn if kind != "blank"} - disputed
     totals = join_of([whole], None, *batches).entries_by_epoch[0].totals
     assert (totals["included"], totals["hits"], totals["disputed"]) == (
@@ -106,7 +103,7 @@ def test_the_ledger_the_recount_and_exports_find_the_same_disputes_in_any_order(
         len(disputed),
     )
     assert recount.counts() == [(len(by_frame), len(hits), 0, 0, len(disputed), 0)]
-    assert set(disputed_frames(traits_of(np.concatenate([it.rows for it in batches]), whole))) == disputed
+    assert set(disputed_frames(traits_of(np.concatenate([it.rows for it in batches])))) == disputed
 
 
 @pytest.mark.parametrize("state", ["open", "final"])

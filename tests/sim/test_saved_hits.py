@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from beamloop.ledger.counting.rules import trait_bits, traits_of
-from beamloop.model.epochs import Epoch
 from beamloop.model.records import CRYSTAL, NO_TAG, OUTCOME, BatchId, Kind, Records, Status, set_sent_tags
 from beamloop.sim.checks import Record
 from beamloop.sim.checks.saving import check_saving
@@ -87,7 +86,7 @@ class ScreenedByNumber:
         rows, screened = records.rows, np.zeros(len(records.rows), SCREENED)
         screened["hit"] = (rows["n_peaks"] > 0) & ~np.isin(rows["frame"], [3, 6, 9])
         screened["hit_if_indexed"] = np.isin(rows["frame"], [6, 9])
-        screened["trait_bits"] = trait_bits(traits_of(rows, Epoch(0, "steady", 1, 0, 99, {})))
+        screened["trait_bits"] = trait_bits(traits_of(rows))
         return screened
 
 

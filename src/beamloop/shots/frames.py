@@ -161,7 +161,7 @@ class _Records:
         rows, peaks = rows.compress(inside), peaks.compress(inside.repeat(rows["n_peaks"]))
         records, places = Records(kind, epoch.run, rows, peaks), rows["frame"] - self._first
         marks = self._classifier.marks(records, epoch, self._classifier.vectors(records, epoch))
-        np.bitwise_or.at(self._trait_bits, places, trait_bits(traits_of(rows, epoch)))
+        np.bitwise_or.at(self._trait_bits, places, trait_bits(traits_of(rows)))
         won = _lower(
             self._ranks, places, row_rank(rows, kind, epoch.tagging.of(rows)) << np.uint64(16) | marks
         )

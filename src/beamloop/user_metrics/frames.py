@@ -179,9 +179,7 @@ class Frames:
         opened = epoch.at_version(0)
         marks = self._reader.marks(records, opened, self._reader.vectors(records, opened))
         # A disputed number is included, but in no population.
-        marks[np.isin(records.rows["frame"], disputed_frames(traits_of(rows[inside], epoch)))] = (
-            Mark.INCLUDED.value
-        )
+        marks[np.isin(records.rows["frame"], disputed_frames(traits_of(rows[inside])))] = Mark.INCLUDED.value
         return Second(
             records, places, marks, len(frames) - len(places), self._reader.geometry_of(opened).shape
         )

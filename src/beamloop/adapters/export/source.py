@@ -231,7 +231,7 @@ class Source:
                     rows = lot.records.rows
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
                     if lot.records.kind in FRAME_KINDS:
-                        traits.extend(traits_of(rows, part.epoch).compress(chosen).tobytes())
+                        traits.extend(traits_of(rows).compress(chosen).tobytes())
                         chosen &= self._are_wanted(rows)
                     elif lot.records.kind == Kind.OUTCOMES:
                         chosen &= outcome_version(rows) == part.epoch.indexing.version

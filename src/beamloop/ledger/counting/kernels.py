@@ -68,7 +68,7 @@ def fold_rows(
     Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held.
     """
     rows = records.rows
-    read = marks, epoch.tagging.of(rows), traits_of(rows, epoch), are_rechecked(findings_in(marks), epoch)
+    read = marks, epoch.tagging.of(rows), traits_of(rows), are_rechecked(findings_in(marks), epoch)
     return _fold_rows(page, places, rows, records.kind == Kind.ROWS, origins, *read, news)
 
 
@@ -88,22 +88,21 @@ def _fold_rows(
     conflicts = 0
     for i in range(len(places)):
         entry, row, origin = page[places[i]], rows[i], origins[i]
-        stamp, code = traits[i].stamp, traits[i].peaks_code
+        stamp = traits[i].stamp
         if not marks[i] & _HIT:
             entry.facts |= _BLANK_SEEN
         if not marks[i] & _STORED_HIT and row.flags & _DEFAULT_HIT_FLAGS == _DEFAULT_HIT_FLAGS:
             entry.facts |= _DEFAULT_HIT
         if entry.marks == 0:
-            news[i], entry.stamp, entry.peaks_code = 1, stamp, code
+            news[i], entry.stamp = 1, stamp
         elif entry.marks & _LOST:
             if entry.marks & _STORED_HIT and not marks[i] & _STORED_HIT:
                 continue  # A blank has no peaks or pixels, so it does not make up for a hit.
             if entry.reason == REASON_LOST:
                 entry.status = entry.reason = 0
-            entry.stamp, entry.peaks_code = stamp, code
+            entry.stamp = stamp
         else:
-            entry.peaks_code = entry.peaks_code or code
-            if entry.stamp != stamp or (code and code != entry.peaks_code):
+            if entry.stamp != stamp:
                 conflicts += 1
                 entry.facts = (entry.facts | _DISPUTED) & ~_TO_RECHECK
                 entry.marks = _unless_disputed(entry, entry.marks)

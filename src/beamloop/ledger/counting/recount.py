@@ -119,7 +119,7 @@ class Recount:
                         row_rank(records.rows, records.kind, epoch.tagging.of(records.rows)) << np.uint64(16)
                         | marks
                     )
-                    ranked, joined, bits = _ROW, _TRAIT_BITS, trait_bits(traits_of(records.rows, epoch))
+                    ranked, joined, bits = _ROW, _TRAIT_BITS, trait_bits(traits_of(records.rows))
                 else:
                     versions, version = outcome_version(records.rows), epoch.indexing.version
                     ranks = np.where(versions == version, outcome_rank(records.rows), ~np.uint64(0))

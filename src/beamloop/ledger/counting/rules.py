@@ -11,18 +11,17 @@ import numpy.typing as npt
 
 from beamloop.model.entries import FINDINGS_SHIFT, Fact, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import Kind, RowFlag, Table, are_near_misses, sent_tags
+from beamloop.model.records import Kind, RowFlag, Table, sent_tags
 from beamloop.science.compile.jit import step
-from beamloop.science.energies import knob_energy
 from beamloop.science.screening.screening import Finding
 
-TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2"), ("peaks_code", "u1")])
+TRAITS = np.dtype([("frame", "<i8"), ("stamp", "<u2")])
 
 _HIT, _RECOVERED = Mark.HIT.value, (Fact.TO_RECHECK | Fact.ONCE_INDEXED).value
 _LOST, _ROW_ALONE, _TO_RECHECK = Mark.LOST.value, Fact.ROW_ALONE.value, Fact.TO_RECHECK.value
 _PIXELS_LOST = Fact.PIXELS_LOST.value
 _STORED_HIT, _NOT_A_CRYSTAL = Mark.STORED_HIT.value, Finding.NOT_A_CRYSTAL.value << FINDINGS_SHIFT
-_TRAIT_BITS = 24
+_TRAIT_BITS = 16
 
 
 @step()
@@ -66,35 +65,23 @@ def winning_places(frames: Table, *ranks: Table) -> npt.NDArray[np.intp]:
     return order[np.unique(frames[order], return_index=True)[1]]
 
 
-def traits_of(rows: Table, epoch: Epoch) -> Table:
-    """The TRAITS that all records of one frame share. A number is *disputed* if two of its records differ in one.
+def traits_of(rows: Table) -> Table:
+    """The TRAITS that all records of one frame share. A number is *disputed* if two of its records differ in `stamp`.
 
-    `stamp` holds the low bits of the detector's time. `peaks_code` follows from a hit's number of peaks. It is 0, and
-    says nothing, where another reducer may have kept other peaks: under other settings, at another photon energy, or
-    beside hot pixels. Checksums do not tell, since a row also holds what its reducer had learnt from other frames.
+    That holds the low bits of the detector's time. Nothing that a reducer finds can tell two frames apart, since it
+    depends on the reducer's settings, and on what it has learnt from other frames.
     """
     traits = np.empty(len(rows), TRAITS)
     traits["frame"] = rows["frame"]
     with np.errstate(invalid="ignore", over="ignore"):
         traits["stamp"] = (rows["time_s"] * 1e6).astype(np.int64) & 0xFFFF
-    tells = (rows["n_peaks"] > 0) & ~are_near_misses(rows)
-    tells &= (rows["reduction"] == epoch.reduction) & (rows["n_hot"] == 0)
-    traits["peaks_code"] = (rows["n_peaks"] % 255 + 1) * (tells & _have_the_epochs_energy(rows, epoch))
     return traits
 
 
-def _have_the_epochs_energy(rows: Table, epoch: Epoch) -> npt.NDArray[np.bool_]:
-    """Which rows were counted at their frame's own energy, or at exactly that of the epoch's setting."""
-    calibrated = epoch.setup and "calibration.npz" in epoch.setup.files
-    knob_ev = (knob_energy(epoch) if calibrated else None) or 0.0
-    return np.asarray((rows["photon_ev"] > 0) | (np.fmax(-rows["photon_ev"], 0) == np.float32(knob_ev)))
-
-
 def trait_bits(traits: Table) -> npt.NDArray[np.uint64]:
-    """The ones of each row's traits, and above them the zeros. Join those of a frame with OR, for `are_disputed`."""
-    code = traits["peaks_code"].astype(np.int64)
-    ones, known = code << 16 | traits["stamp"], np.where(code, 0xFFFFFF, 0xFFFF)
-    return np.asarray((~ones & known) << _TRAIT_BITS | ones, np.uint64)
+    """The ones of each row's stamp, and above them the zeros. Join those of a frame with OR, for `are_disputed`."""
+    stamps = traits["stamp"]
+    return np.asarray((~stamps).astype(np.int64) << _TRAIT_BITS | stamps, np.uint64)
 
 
 def are_disputed(joined_bits: npt.NDArray[np.uint64]) -> npt.NDArray[np.bool_]:

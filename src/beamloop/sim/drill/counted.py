@@ -48,5 +48,5 @@ class Screening:
             marks = self._classifier.marks(its, epoch, self._classifier.vectors(its, epoch))
             screened["hit"][inside] = marks & Mark.HIT.value != 0
             screened["hit_if_indexed"][inside] = are_rechecked(findings_in(marks), epoch)
-            screened["trait_bits"][inside] = trait_bits(traits_of(its.rows, epoch))
+            screened["trait_bits"][inside] = trait_bits(traits_of(its.rows))
         return screened
