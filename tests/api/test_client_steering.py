@@ -18,6 +18,7 @@ from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.results import Advice, Verdict
 from beamloop.model.trials import Trial, TrialRequest, Tuning
+from beamloop.net.real import RealHost
 from beamloop.verdicts.jet.upset import BRIEF_S
 from tests.api.hutch import KNOBS
 from tests.api.support import wait_until
@@ -606,9 +607,14 @@ def test_a_plan_that_is_stopped_halts_a_move_whose_answer_hangs(hutch, ana, monk
     assert status.exception(60) and in_time == [True]
 
 
-@pytest.mark.parametrize("hangs", ["/decisions", "/commands", "/trials"])
-def test_what_lay_in_a_paused_api_is_not_done_after_anybody_s_stop(hutch, ana, run, monkeypatch, hangs):
+@pytest.mark.parametrize(
+    ("hangs", "api_ahead_s"), [("/decisions", 0), ("/decisions", 60), ("/commands", 0), ("/trials", 0)]
+)
+def test_what_lay_in_a_paused_api_is_not_done_after_anybody_s_stop(
+    hutch, ana, run, monkeypatch, hangs, api_ahead_s
+):
     exchange, paused = Transport._exchange, [True]
+    monkeypatch.setattr(RealHost, "unix_time", lambda it: time.time() + api_ahead_s * ("api" in it.name))
 
     def wakes_after_a_stop(self, url, path, body):
         if path.endswith(hangs) and paused and paused.pop():

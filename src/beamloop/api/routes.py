@@ -188,7 +188,7 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         """How many commands have been decided. A move or trial that names this count is rejected after a later stop."""
         async with _prompt_store():
             head = await read_head(services.store)
-        stop_age_s = services.host.unix_time() - head.last_stop.unix_s
+        stop_age_s = services.stop_age.of(head.last_stop)
         return as_json(Decisions(head.decisions, stop_age_s, head.blockers))
 
     @routes.get("/commands/{id:path}", Decision)

@@ -8,6 +8,7 @@ from beamloop.api.coalesce import Coalescer
 from beamloop.api.conditions.watcher import Watcher
 from beamloop.api.feed import Feed
 from beamloop.api.monitor import Monitor
+from beamloop.api.stop_age import StopAge
 from beamloop.api.stream import Broadcast
 from beamloop.api.trials.trial_store import TrialStore
 from beamloop.config.cluster import Cluster
@@ -38,6 +39,7 @@ class Services:
         self.trial_store = TrialStore(host, self.store)
         self.broadcast = Broadcast(host, self.feed, self.trial_store)
         self.steering = Steering(host, cluster)
+        self.stop_age = StopAge(host, self.store)
         self.monitor = Monitor(host, cluster)
         self.watcher = Watcher(host, cluster, self.store, self.feed, self.monitor)
         self.metric_node = next((Caller(host, node.address) for node in cluster.nodes("metric")), None)
@@ -56,6 +58,7 @@ class Services:
                     tasks.create_task(self.monitor.run())
                     tasks.create_task(self.glimpse.run())
                     tasks.create_task(self.trial_store.follow())
+                    tasks.create_task(self.stop_age.follow())
                     await self.feed.run()
         finally:
             for caller in filter(None, [*self._ledgers.values(), self.metric_node]):
