@@ -27,10 +27,17 @@ close, lives = cxi.CxiWriter.close, iter(range(int(sys.argv[1])))
 cxi.CxiWriter.close = lambda self: os._exit(9) if next(lives, None) is None else close(self)
 main(sys.argv[2:])
 """
+WITHOUT_FLOCK = """
+import errno, types
+from beamloop.adapters.export import folder
+def refuse(*_):
+    raise OSError(errno.ENOLCK, "No locks available")
+folder.fcntl = types.SimpleNamespace(flock=refuse, LOCK_EX=0, LOCK_NB=0)
+"""
 
 
-def in_small_parts(folder, *arguments, dies_after_files=1000):  # noqa: F811
-    command = [sys.executable, "-c", IN_SMALL_PARTS, str(dies_after_files), *arguments]
+def in_small_parts(folder, *arguments, dies_after_files=1000, first=""):  # noqa: F811
+    command = [sys.executable, "-c", first + IN_SMALL_PARTS, str(dies_after_files), *arguments]
     return subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True)
 
 
@@ -92,6 +99,21 @@ def test_several_exports_share_the_parts_and_finish_what_a_killed_one_left(folde
             assert json.loads(finished(in_small_parts(folder, "audit", "--json"))) == json.loads(
                 run(folder, "audit", "--json")
             )
+        finally:
+            server.terminate()
+
+
+def test_without_flock_a_task_may_fail_but_no_file_is_mixed_up(folder, expected):  # noqa: F811
+    out, serve = folder / "export", [sys.executable, "-m", "beamloop", "experiment", "serve", "default"]
+    with subprocess.Popen(serve, cwd=folder, stdout=subprocess.PIPE) as server:
+        try:
+            server.stdout.readline()
+            for task in [in_small_parts(folder, "export", first=WITHOUT_FLOCK) for _ in range(3)]:
+                task.communicate()
+            finished(
+                in_small_parts(folder, "export", first=WITHOUT_FLOCK)
+            )  # It keeps all that has a receipt.
+            assert_each_hit_once(out, expected)
         finally:
             server.terminate()
 

@@ -70,14 +70,15 @@ def test_an_experiment_that_has_begun_on_one_disk_starts_again_but_the_next_does
         run_up()
 
 
+@pytest.mark.parametrize("role", ["store", "agent"])
 @pytest.mark.parametrize(("store_runs", "starts"), [("default", True), ("earlier", False)])
 def test_an_edge_machine_with_a_new_disk_rejoins_only_an_experiment_that_has_begun(
-    tmp_path, monkeypatch, store_runs, starts
+    tmp_path, monkeypatch, store_runs, starts, role
 ):
     monkeypatch.setattr(edge_disks, "is_own", lambda _: False)
     addresses = free_addresses()
     edges = [Node(name, "edge", next(addresses), machine="e") for name in ("edge0", "edge1")]
-    store = Node("store0", "store", next(addresses), machine="c")
+    store = Node("store0", role, next(addresses), machine="c")
     cluster = replace(cluster_of([]), node=(*edges, store), folder=str(tmp_path / "e"))
     on_the_other_machine = replace(cluster, folder=str(tmp_path / "c"), experiment=store_runs)
 

@@ -261,6 +261,16 @@ def test_an_export_never_replaces_the_files_of_another_experiment(tmp_path):
     claim_folder(tmp_path, "data-upgraded-0123456789ab")
 
 
+@pytest.mark.parametrize("name", ["report.html", "manifest.json", "tags.csv", "epoch_0000.stream"])
+def test_an_export_takes_no_folder_in_which_it_would_replace_the_users_own_file(tmp_path, name):
+    for path in tmp_path / name, tmp_path / "notes.html":
+        path.write_text("mine")
+    with pytest.raises(InputError, match=f"holds {name}, which no export has written"):
+        claim_folder(tmp_path, "a-0123456789ab")
+    (tmp_path / name).unlink()
+    claim_folder(tmp_path, "a-0123456789ab")
+
+
 def test_experiments_have_keys_of_their_own_in_an_existing_etcd():
     config = StoreConfig("etcd", ("https://etcd:2379",))
     assert [prefix_of(config, it) for it in ("a-0123456789ab", "data-upgraded-0123456789ab")] == [

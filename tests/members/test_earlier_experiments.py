@@ -22,7 +22,7 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.members_file import FILE, encode_members
 from beamloop.net.real import RealHost
 from beamloop.net.stamps import files_in, stamp_among
-from beamloop.storage.offline import read_folder
+from beamloop.storage.offline import listed_in, read_folder
 from tests.members.test_changes import ChangingSite, node_of
 from tests.storage.site import EveryThirdHits
 
@@ -398,18 +398,19 @@ def test_a_renamed_node_leaves_its_folder_to_a_node_that_has_its_old_name(tmp_pa
     assert RealEarlierFolders(cluster, "edge0", partial(chosen_cluster, path), KEPT_FILE).names() == kept
 
 
-@pytest.mark.xfail(strict=True, reason="Its address belongs to its earlier name in that experiment.")
-def test_a_renamed_node_takes_copies_of_an_earlier_experiment(tmp_path, monkeypatch):
+@pytest.mark.parametrize("lost", ["old0", ""], ids=["its folder", "the whole experiment"])
+def test_a_renamed_node_takes_copies_of_an_earlier_experiment(tmp_path, monkeypatch, lost):
     site = SecondBeamTime(tmp_path, monkeypatch, edges=2)
     rename_in_the_first(site, {"edge0": "old0"})
-    shutil.rmtree(site.folder("edge0").with_name("old0"))
+    shutil.rmtree(site.folder("edge0").parent / lost)
 
     async def story():
         await site.start()
         await asyncio.sleep(30)
 
     site.world.run(story())
-    assert any(map(has_batches, site.folder("edge0").parent.iterdir()))
+    assert listed_in(site.folder("edge0").with_name("old0")) == listed_in(site.folder("edge1"))
+    assert has_batches(site.folder("edge1")) and not site.folder("edge0").exists()
 
 
 def test_a_silent_retired_node_is_not_called_safe_though_it_had_another_port_in_that_experiment(

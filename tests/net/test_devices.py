@@ -4,9 +4,12 @@ import os
 
 import pytest
 
+from beamloop.config.cluster import Node
 from beamloop.net import devices
 from beamloop.net.devices import device_of, disk_groups, disks_of, placed
 from beamloop.net.disk import FolderDisk
+from beamloop.net.one_disk import share_one_disk
+from beamloop.storage.placement import archive_racks
 
 
 @pytest.fixture
@@ -26,12 +29,12 @@ def mounted(tmp_path, monkeypatch):
     monkeypatch.setattr(devices, "PROCESSORS", tmp_path / "cpuinfo", raising=False)
     devices.PROCESSORS.write_text("flags : fpu avx2\n")
 
-    def mount(source, kind="any"):
+    def mount(source, kind="any", options="rw"):
         number = "{}:{}".format(*(part(tmp_path.stat().st_dev) for part in (os.major, os.minor)))
         if not source.startswith("/") and (blocks / source).exists():
             (numbers / number).symlink_to(blocks / source)
         devices.MOUNTS.write_text(
-            f"1 0 8:1 / / rw - ext4 /dev/root rw\n2 1 {number} / {tmp_path} rw shared:1 - {kind} {source} rw\n"
+            f"1 0 8:1 / / rw - ext4 /dev/root rw\n2 1 {number} / {tmp_path} rw shared:1 - {kind} {source} {options}\n"
         )
         return tmp_path
 
@@ -100,3 +103,22 @@ def test_a_file_server_and_a_machine_with_two_names_are_recognised(
         devices.BOOT_ID.write_text(kernel)
         named[machine] = placed(device_of(folder), machine)
     assert (len({*disk_groups(named).values()}) == 1) == is_shared
+
+
+@pytest.mark.parametrize(
+    ("address", "racks", "places"),
+    [("192.0.2.1", ("", ""), 1), ("192.0.2.2", ("", ""), 2), ("192.0.2.1", "ab", 2)],
+)
+def test_archive_machines_on_one_file_server_under_two_names_hold_one_copy(mounted, address, racks, places):
+    tier = [
+        Node(name, "archive", f"{name}:1", rack=rack)
+        for name, rack in zip(("one", "other"), racks, strict=True)
+    ]
+    named = {
+        "one": device_of(mounted("files:/export", "nfs4", "rw,clientaddr=192.0.2.9,addr=192.0.2.1")),
+        "other": device_of(
+            mounted("files.example:/export", "nfs4", f"rw,clientaddr=192.0.2.9,addr={address}")
+        ),
+    }
+    assert len({*archive_racks(tier, [], named).values()}) == places
+    assert share_one_disk(tier, named) == (address == "192.0.2.1")

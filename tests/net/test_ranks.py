@@ -99,6 +99,7 @@ def test_up_adds_the_lanes_secret_to_older_credentials(tmp_path):
     assert path.read_bytes() == made and path.stat().st_mode & 0o777 == 0o600
 
 
+FROM_LANES = "AskSetup AskSetupFile"
 FROM_WORKERS = """
 Abandon AskJobPiece AskPredictionJob Health HealthRequest OfferSlots Predicted PredictionJob Rerank Work
 WorkCredit WorkCreditSeen WorkDone IntegrateHits IntegratedHits OfferIntegration FetchHits
@@ -124,7 +125,7 @@ def test_only_the_listed_messages_may_be_sent_without_the_hutchs_secret():
     listed = dict.fromkeys(FROM_WORKERS.split(), Trust.WORKER) | dict.fromkeys(
         FROM_THE_CENTRE.split(), Trust.CENTRE
     )
-    listed |= dict.fromkeys(["AskSetup", "AskSetupFile"], Trust.LANE)
+    listed |= dict.fromkeys(FROM_LANES.split(), Trust.LANE)
     assert {name: rank for name, rank in ranks.items() if rank != Trust.HUTCH} == listed
     assert {least_rank(kind) for kind in (MoveKnobs, StoreCommit, SubmitCommand)} == {Trust.HUTCH}
 

@@ -43,7 +43,8 @@ def check_edge_disks(cluster: Cluster, nodes_here: list[Node]) -> None:
     if not asyncio.run(experiment_has_begun(cluster)):
         raise InputError(
             f"The edge nodes {', '.join(folders)} would keep both copies of every frame on one disk, and its loss "
-            f"would take both. {one_disk_advice(cluster)}"
+            f"would take both. {one_disk_advice(cluster)} If this machine only has a new disk, start the "
+            "hutch's other machines first, so that it can learn that the experiment has begun."
         )
 
 

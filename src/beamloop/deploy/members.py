@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.config.members import MemberList, Stage
 from beamloop.control.earlier.folders import folders_of_earlier, has_batches
 from beamloop.control.members.client import ask_health, discover
@@ -45,10 +45,11 @@ async def members_once_known(
 
 
 async def experiment_has_begun(cluster: Cluster) -> bool:
-    """Whether the hutch's folders on this machine, or a store node that answers, know the experiment's identity."""
+    """Whether the hutch's folders on this machine, or one of its nodes that answers, know the experiment's identity."""
     host = surveyor(cluster)
     if not host.membership.experiment:  # The host learns it from the first node that knows it.
-        await asyncio.gather(*(ask_health(host, node.health_address) for node in cluster.nodes("store")))
+        nodes = (node for node in cluster.node if node.address and node.role not in REMOTE_ROLES)
+        await asyncio.gather(*(ask_health(host, node.health_address) for node in nodes))
     return bool(host.membership.experiment)
 
 

@@ -139,7 +139,6 @@ def serve(answer: Callable[[Iterator[Request], Callable[[bytes], None]], None], 
     requests, replies = os.fdopen(os.dup(0), "rb"), os.fdopen(os.dup(1), "wb")
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
-    threading.Thread(target=_end_with_the_parent, args=[requests], daemon=True).start()
 
     def reply(content: bytes, kind: int = _DONE) -> None:
         replies.write(_HEADER.pack(kind, len(content)) + content)
@@ -147,6 +146,7 @@ def serve(answer: Callable[[Iterator[Request], Callable[[bytes], None]], None], 
 
     signal.signal(signal.SIGINT, _interrupt_once)
     try:
+        threading.Thread(target=_end_with_the_parent, args=[requests], daemon=True).start()
         answer(_read(requests), reply)
     except Exception as error:
         if not isinstance(error, BeamloopError):

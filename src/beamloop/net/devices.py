@@ -20,12 +20,13 @@ NETWORK_FILE_SYSTEMS = re.compile(
 )
 # What these drivers show as several disks may be one.
 HIDING_DRIVERS = {"aacraid", "arcmsr", "hpsa", "megaraid_sas", "mpi3mr", "smartpqi", "virtio-pci"}
+_NETWORK = "the network"
 _BEHIND = "behind "  # Begins the name of the one disk that such disks are taken for.
 
 
 def device_of(folder: Path) -> str:
     """The name of the folder's file system and of the disks below it. A pool or a file server counts as one disk."""
-    number, (kind, source) = folder.stat().st_dev, _mount(folder)
+    number, (kind, source, options) = folder.stat().st_dev, _mount(folder)
     name = f"{_scope_of(kind, source)}/{number}"
     block = _block_device(number)
     if (
@@ -36,7 +37,8 @@ def device_of(folder: Path) -> str:
         return f"{name}@{'+'.join(sorted(_disks_below(block)))}"
     pool_or_server = re.match(r"(?://)?([^/]+?):?(/|$)", source)
     if pool_or_server and source not in ("tmpfs", "shm", "overlay", "none"):
-        return f"{name}@{pool_or_server[1]}"
+        addresses = re.findall(r"(?:^|,)addr=([^,]+)", options)  # A server may have several names.
+        return f"{name}@{'+'.join(sorted({pool_or_server[1], *addresses}))}"
     return f"{name}@{number}"
 
 
@@ -48,6 +50,10 @@ def file_system_of(folder: Path) -> str:
 def disks_of(device: str) -> set[str]:
     """The disks in a device's name. A file system whose disks are not known stands for itself."""
     return set(device.split("@", 1)[-1].split("+")) - {""}
+
+
+def is_on_a_file_server(device: str) -> bool:
+    return device.startswith(f"{_NETWORK}/")
 
 
 def without_guesses(device: str) -> str:
@@ -79,7 +85,7 @@ def disk_groups(devices: Mapping[str, str]) -> dict[str, str]:
 def _scope_of(kind: str, source: str) -> str:
     """A server that is reached through a tunnel on this machine has a name that other machines use for their own."""
     if NETWORK_FILE_SYSTEMS.fullmatch(kind) and not re.match(r"(//)?(localhost|127\.|\[::1])", source):
-        return "the network"
+        return _NETWORK
     with suppress(OSError):
         return BOOT_ID.read_text().strip()
     return os.uname().nodename
@@ -107,11 +113,11 @@ def _names_of(block: Path) -> set[str]:
     return {own}
 
 
-def _mount(folder: Path) -> tuple[str, str]:
-    """The type of what is mounted where the folder lies, and its source, such as `/dev/sda1` or `server:/data`."""
+def _mount(folder: Path) -> tuple[str, str, str]:
+    """Of what is mounted where the folder lies: its type, its source such as `server:/data`, and its options."""
     mounts, folder = {}, folder.resolve()
     for line in MOUNTS.read_text(errors="surrogateescape").splitlines():
         fields = line.split(" ")
-        kind, source = fields[fields.index("-") + 1 :][:2]
-        mounts[Path(fields[4].replace(r"\040", " "))] = kind, source
-    return next((mounts[it] for it in (folder, *folder.parents) if it in mounts), ("none", "none"))
+        kind, source, options = fields[fields.index("-") + 1 :][:3]
+        mounts[Path(fields[4].replace(r"\040", " "))] = kind, source, options
+    return next((mounts[it] for it in (folder, *folder.parents) if it in mounts), ("none", "none", ""))

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from beamloop.config.cluster import Node, machine_of
-from beamloop.net.devices import disk_groups
+from beamloop.net.devices import disk_groups, is_on_a_file_server
 
 
 def separation(one: Node, other: Node) -> tuple[bool, bool]:
@@ -30,11 +30,17 @@ def racks_of(nodes: Sequence[Node], devices: Mapping[str, str] | None = None) ->
 def archive_racks(tier: Sequence[Node], edges: Sequence[Node], devices: Mapping[str, str]) -> dict[str, str]:
     """Where the archive's two copies must differ before the edge gives up its pixels.
 
-    On one machine, disks stand for racks. But not if the edge is there too, since it would be no safer.
+    On one machine, disks stand for racks. But not if the edge is there too, since it would be no safer. Machines
+    without a rack count as one if they use the same file server.
     """
     racks, machines = racks_of(tier), {*map(machine_of, tier)}
     if len(machines) > 1 or any(node.rack for node in tier):
-        return {name: f"the rack {rack}" for name, rack in racks.items()}
+        served = (it.name for it in tier if not it.rack and is_on_a_file_server(devices.get(it.name, "")))
+        servers = disk_groups({name: devices[name] for name in served})
+        return {
+            name: f"the file server {servers[name]}" if name in servers else f"the rack {rack}"
+            for name, rack in racks.items()
+        }
     if machines == {*map(machine_of, edges)}:
         return racks
     groups = disk_groups(devices)

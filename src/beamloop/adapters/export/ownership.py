@@ -12,6 +12,10 @@ from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 from beamloop.net.stamps import STAMP_SUFFIX, files_in, is_upgraded, stamp_among
 
+_OUR_NAMES = re.compile(
+    r"report\.html|manifest\.json|tags\.csv|epoch_\d{4,}(_\d+)?\.(cxi|stream|geom|cell|json|nxs)"
+)
+
 
 def claim_folder(folder: Path, experiment: str) -> None:
     """Stamps it as a node's folder is. An export without a stamp is from a release before 0.3."""
@@ -21,6 +25,15 @@ def claim_folder(folder: Path, experiment: str) -> None:
         theirs = f"experiment {owner}" if owner else "an experiment from before 0.3"
         raise InputError(
             f"{folder} belongs to {theirs}, and this is experiment {experiment}. Choose another folder with --out."
+        )
+    if (
+        not owner
+        and not is_upgraded(experiment)
+        and (theirs := ", ".join(sorted(filter(_OUR_NAMES.fullmatch, names))[:3]))
+    ):
+        raise InputError(
+            f"{folder} holds {theirs}, which no export has written and this one could replace. Choose another folder "
+            "with --out."
         )
     folder.mkdir(parents=True, exist_ok=True)
     (folder / f"{experiment}{STAMP_SUFFIX}").touch()

@@ -125,18 +125,17 @@ class RealEarlierFolders:
         return [name for name, folder in folders.items() if folder in used]
 
     def under_other_names(self) -> list[str]:
-        return list(self._namesakes())
+        return [name for name, (_, folder) in self._namesakes().items() if experiments_of([folder], "")]
 
-    def _namesakes(self) -> dict[str, Node]:
-        """By experiment: the node that ran at this one's address under another name, and has left records here."""
+    def _namesakes(self) -> dict[str, tuple[Node, Path]]:
+        """By experiment: the node that ran at this one's address under another name, and its folder here."""
         address, found = self._address(), {}
         for name in folders_of_earlier(self._running, self._node):
             with suppress(InputError):
                 cluster = self._cluster(name)
                 for node in (*cluster.nodes("edge"), *cluster.nodes("archive")):
-                    is_former = node.address == address and node.name != self._node
-                    if is_former and experiments_of([folder_of(cluster, node.name)], ""):
-                        found[name] = node
+                    if node.address == address and node.name != self._node:
+                        found[name] = node, folder_of(cluster, node.name)
         return found
 
     @cached_property
@@ -146,7 +145,7 @@ class RealEarlierFolders:
         own = folders_of_earlier(self._running, self._node)
         return {
             name: node.name
-            for name, node in self._namesakes().items()
+            for name, (node, _) in self._namesakes().items()
             if node.name not in present
             and node.role == present.get(self._node)
             and not has_batches(own[name])
@@ -212,6 +211,7 @@ class RealEarlierFolders:
                 link.unlink(missing_ok=True)  # A node's link to a disk that is lost.
             if cluster_file and not (cluster.experiment_folder / self._kept_file).exists():
                 FolderDisk(cluster.experiment_folder).replace(self._kept_file, cluster_file.encode())
+                vars(self).pop("_former_names", None)  # That file may give this node another name.
             FolderDisk(folder_of(cluster, self._name_in(name))).replace(identity + STAMP_SUFFIX)
             self.learn(name, members)
 

@@ -186,11 +186,12 @@ class HandOver:
     ) -> tuple[list[_Taker], MemberList, str]:
         """The nodes that take copies, most room first; the list that has them; and why others are left out."""
         takers, known, reasons = [], opened.host.membership.members.known, []
+        present = [it.name for it in self._members.known.ever(self._peers.tier)]
         watermark = await self._host.offload(_watermark_on, opened.host.disk)
         # In the order of their names, or two nodes that leave together could wait for each other.
         for peer in sorted(staying, key=lambda it: it.node.name):
             try:
-                joined = rules.with_taker(opened.cluster, opened.listed, known, peer.node)
+                joined = rules.with_taker(opened.cluster, opened.listed, known, peer.node, present)
                 names = peer.node.name, opened.cluster.experiment, opened.host.membership.experiment
                 opening = self._opening(*names, opened.cluster_file, joined, watermark[-WATERMARK_BYTES:])
                 connection = await sessions.enter_async_context(

@@ -1,7 +1,7 @@
 """Which changes are allowed, and when a node may go on to its next stage. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -107,15 +107,16 @@ def advanced(entry: Member) -> Member:
     return Member(entry.node, Stage(entry.stage + 1), entry.turn, in_place_of=entry.in_place_of)
 
 
-def with_taker(earlier: Cluster, listed: Sequence[Node], known: MemberList, node: Node) -> MemberList:
+def with_taker(
+    earlier: Cluster, listed: Sequence[Node], known: MemberList, node: Node, present: Collection[str]
+) -> MemberList:
     """The list of an earlier experiment, with a node of the running one. Raises if another had its name or ports.
 
     `earlier` lacks the retired nodes. `listed` are the lines of its file, which the taker's address must override.
+    A renamed node goes on under its earlier name, unless one of the `present` nodes has that.
     """
-    same = (
-        it.name == node.name and it.role == node.role and it.address == node.address for it in earlier.node
-    )
-    if any(same) and known.stage(node.name) == Stage.ACTIVE:
+    names = (it.name for it in earlier.node if (it.role, it.address) == (node.role, node.address))
+    if any((it == node.name or it not in present) and known.stage(it) == Stage.ACTIVE for it in names):
         return known
     entry = added(earlier, known, node)
     line = next((it for it in listed if it.name == node.name), entry.in_place_of)
