@@ -5,29 +5,44 @@ import pkgutil
 import re
 import shutil
 import ssl
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
 import httpx
 import pytest
 import uvloop
-from msgspec.structs import fields
+from msgspec.structs import fields, replace
 
 import beamloop
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.members.client import ask_health
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import InputError, Unreachable
 from beamloop.net import wire
-from beamloop.net.calls import Done
+from beamloop.net.access import host_in
+from beamloop.net.calls import Done, Router
+from beamloop.net.health import Health, answer_health
 from beamloop.net.real import RealHost
 from beamloop.net.trust.credentials import Credentials, files_for, make_credentials, token_files
 from beamloop.net.trust.ranks import Trust
 from tests.api.conftest import secure  # noqa: F401
 from tests.api.test_guard import JSON
 from tests.net.test_ranks import FROM_LANES, FROM_THE_CENTRE, FROM_WORKERS
+from tests.storage.site import cluster_of
 
 DOCS = Path(__file__).parents[2] / "docs"
 ROWS = re.findall(r"^\| `(\w+\.(?:\*|secret))` \| (.*?) \|", (DOCS / "how-to/operating.md").read_text(), re.M)
 WORKERS, CENTRE, LANES = (set(it.split()) for it in (FROM_WORKERS, FROM_THE_CENTRE, FROM_LANES))
+COUNTING = {
+    "ReadCounter",
+    "PeekCounter",
+    "AssignRun",
+    "AskRun",
+    "HealthRequest",
+    "ReportSightings",
+    "AskLead",
+    "WorkerState",
+}
 
 
 def machine(tmp_path, words):
@@ -85,7 +100,8 @@ async def heard_of(kinds, listener, dialler, **port):
         ("workers", WORKERS, WORKERS),
         ("brokers", WORKERS | CENTRE, WORKERS | CENTRE),
         ("archive nodes", WORKERS | CENTRE, WORKERS | CENTRE),
-        ("gateways", None, set()),
+        ("other gateways", LANES | COUNTING, set()),
+        ("serves the knobs", None, set()),
     ],
 )
 def test_each_machines_files_allow_only_its_own_requests(
@@ -97,7 +113,7 @@ def test_each_machines_files_allow_only_its_own_requests(
     assert uvloop.run(heard_of(kinds, hutch, dialler)) == (at_the_hutch or set(kinds))
     assert uvloop.run(heard_of(kinds, archive, dialler)) == at_the_archive
     frames = uvloop.run(heard_of({"Done": Done}, hutch, dialler, digest=lambda packet: packet))
-    assert bool(frames) == (holder in ("other senders", "gateways"))
+    assert bool(frames) == (holder in ("other senders", "other gateways", "serves the knobs"))
     assert bool(Credentials(dialler).archive_secret) == (holder == "archive nodes")
 
 
@@ -117,11 +133,29 @@ def test_no_other_file_opens_a_nodes_port(tmp_path, name):
     shutil.copy(every / name, folder)
     with pytest.raises(InputError, match=r"node\.secret"):
         RealHost("client", None, Credentials(folder))
-    for stem in "worker", "lane", "centre", "node":
+    for stem in "lane", "gateway", "worker", "centre", "node":
         shutil.copy(every / name, folder / f"{stem}.secret")
         assert not uvloop.run(
             heard_of({"Done": Done, "HealthRequest": wire._TYPES["HealthRequest"]}, every, folder)
         )
+
+
+@pytest.mark.parametrize("serves_knobs", [False, True])
+def test_the_hutch_takes_a_gateways_secret_only_for_a_counter(tmp_path, serves_knobs):
+    make_credentials(tmp_path / "all")
+    address, lesser = next(free_addresses()), machine(tmp_path, "other gateways")
+    instrument = InstrumentConfig(address, motors=address if serves_knobs else None)
+    cluster = replace(cluster_of([]), instrument=instrument, folder=str(tmp_path), credentials="all")
+
+    async def story():
+        answer_health(router := Router(), Health)
+        async with RealHost("gateway", None, Credentials(lesser)).listen(address, router):
+            assert bool(await ask_health(host_in(cluster, "agent"), address)) != serves_knobs
+        with pytest.raises(InputError, match=r"needs node\.secret") if serves_knobs else nullcontext():
+            async with host_in(replace(cluster, credentials=str(lesser)), "gateway").listen(address, router):
+                pass
+
+    uvloop.run(story())
 
 
 def test_each_route_takes_only_its_own_tokens(secure):  # noqa: F811
@@ -131,7 +165,7 @@ def test_each_route_takes_only_its_own_tokens(secure):  # noqa: F811
     others = [b"", *last_teams, *(path.read_bytes() for path in keys.folder.glob("*.secret"))]
     statuses = {it.decode().strip(): {"GET": 401, "POST": 401} for it in others}
     statuses |= {keys.view_token: {"POST": 403}, keys.steer_token: {}}
-    assert len(routes) > 40 and len(statuses) == 10
+    assert len(routes) > 40 and len(statuses) == 11
     with httpx.Client(
         base_url=secure.urls[0], verify=ssl.create_default_context(cafile=keys.authority)
     ) as http:

@@ -34,7 +34,9 @@ def credentials_of(cluster: Cluster, members: Members | None = None) -> Credenti
         folder = cluster.path(cluster.credentials)
     elif not os.path.isdir(folder := unnamed_credentials_folder(cluster)):  # noqa: PTH112
         return None
-    return Credentials(folder, centre=Across(cluster, members or Members(), False))
+    motors = cluster.instrument.motors
+    counters = frozenset(cluster.instrument.counters) - {motors}
+    return Credentials(folder, Across(cluster, members or Members(), False), counters, motors)
 
 
 def unnamed_credentials_folder(cluster: Cluster) -> Path:

@@ -126,6 +126,17 @@ class RealHost:
         return await self.offload(is_own, split_address(address)[0])
 
     async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
+        try:
+            return await self._connect(address, threaded, bulk)
+        except handshake.NotGreeted:
+            own = self.credentials
+            if not (own and own.rank == Trust.HUTCH and address in own.counters):
+                raise
+        return await self._connect(address, threaded, bulk, to_gateway=True)
+
+    async def _connect(
+        self, address: str, threaded: bool, bulk: bool, to_gateway: bool = False
+    ) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))
         if not is_host(target[0]):
             raise Unreachable(f"Cannot reach {address}: that is no host name.")
@@ -158,6 +169,7 @@ class RealHost:
                         self.membership.badge,
                         experiment_folder,
                         for_pixels=threaded or bulk,
+                        to_gateway=to_gateway,
                     )
                     self.membership.meet(address, met.badge, self.now())
                     if bulk:
@@ -175,12 +187,17 @@ class RealHost:
                 raise
             if isinstance(error, ConnectionRefusedError):
                 raise NotListening(f"Cannot reach {address}: Connection refused.") from None
-            raise Unreachable(f"Cannot reach {address}: {str(error) or 'no answer'}.") from None
+            kind = handshake.NotGreeted if isinstance(error, handshake.NotGreeted) else Unreachable
+            raise kind(f"Cannot reach {address}: {str(error) or 'no answer'}.") from None
 
     @asynccontextmanager
     async def listen(
         self, address: str, handler: Handler, *, digest: Digest | None = None
     ) -> AsyncIterator[None]:
+        if self.credentials and self.credentials.rank == Trust.GATEWAY and address == self.credentials.motors:
+            raise InputError(
+                f"Whoever moves the knobs at {address} needs node.secret, and this machine has only gateway.secret."
+            )
         with listening_socket(address) as listener:
             if self.credentials is None and not is_loopback(listener):
                 raise InputError(

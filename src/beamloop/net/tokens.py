@@ -12,7 +12,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.file import replace_file
 from beamloop.errors import InputError
 from beamloop.net.access import credentials_of
-from beamloop.net.trust.credentials import LANE_SECRET, Credentials, token_files
+from beamloop.net.trust.credentials import Credentials, secret_file, token_files
 from beamloop.net.trust.ranks import Trust
 
 _RENEWED = (
@@ -39,15 +39,17 @@ def keep_token_files_current(cluster: Cluster) -> str:
 
 
 def add_lane_secret(cluster: Cluster) -> None:
-    """Credentials from before release 0.7 lack this file. The nodes do not need it, so it may fail to be written."""
+    """And the gateways'. Older credentials lack them. The nodes need neither, so they may fail to be written."""
     credentials = credentials_of(cluster)
-    if credentials and credentials.rank == Trust.HUTCH:
+    if not credentials or credentials.rank != Trust.HUTCH:
+        return
+    for rank in Trust.LANE, Trust.GATEWAY:
         flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
         with (
             suppress(OSError),
-            os.fdopen(os.open(credentials.folder / LANE_SECRET, flags, 0o600), "wb") as file,
+            os.fdopen(os.open(credentials.folder / secret_file(rank), flags, 0o600), "wb") as file,
         ):
-            file.write(credentials.secrets[Trust.LANE] + b"\n")
+            file.write(credentials.secrets[rank] + b"\n")
 
 
 def renew_tokens(cluster: Cluster) -> bool:

@@ -17,8 +17,14 @@ from beamloop.errors import InputError
 from beamloop.net.trust.ranks import Trust
 
 HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
-_STEMS = {Trust.HUTCH: "node", Trust.CENTRE: "centre", Trust.WORKER: "worker", Trust.LANE: "lane"}
-ARCHIVE_SECRET, LANE_SECRET = "archive.secret", "lane.secret"
+_STEMS = {
+    Trust.HUTCH: "node",
+    Trust.CENTRE: "centre",
+    Trust.WORKER: "worker",
+    Trust.GATEWAY: "gateway",
+    Trust.LANE: "lane",
+}
+ARCHIVE_SECRET = "archive.secret"
 EARLIER_SECRETS = "earlier.secret"
 _VALID_DAYS = 3650
 
@@ -27,6 +33,8 @@ _VALID_DAYS = 3650
 class Credentials:
     folder: Path
     centre: Container[str] = frozenset()  # The addresses of nodes that need not know the hutch's secret.
+    counters: Container[str] = frozenset()  # Those of gateways that move no knob, and need only a gateway's.
+    motors: str | None = None
 
     @cached_property
     def rank(self) -> Trust:
@@ -156,6 +164,10 @@ def pinning_tls() -> ssl.SSLContext:
     return context
 
 
+def secret_file(rank: Trust) -> str:
+    return f"{_STEMS[rank]}.secret"
+
+
 def files_for(rank: Trust) -> list[str]:
     """The credentials that a machine of the centre, a worker or a sender gets. The hutch's machines get them all."""
     names = [f"{stem}.secret" for lesser, stem in _STEMS.items() if rank.includes(lesser)]
@@ -169,7 +181,8 @@ def _secrets_from(rank: Trust, secret: bytes) -> dict[Trust, bytes]:
         return hmac.new(secret, b"beamloop: " + purpose, "sha256").hexdigest().encode()
 
     lesser = _secrets_from(Trust(rank - 1), derived(b"one rank down")) if rank > Trust.WORKER else {}
-    return {rank: secret} | lesser | ({Trust.LANE: derived(b"lane")} if rank == Trust.HUTCH else {})
+    apart = {Trust.LANE: derived(b"lane"), Trust.GATEWAY: derived(b"gateway")} if rank == Trust.HUTCH else {}
+    return {rank: secret} | lesser | apart
 
 
 def token_files(hutch_secret: bytes, experiment_path: str, generation: int = 0) -> dict[str, bytes]:

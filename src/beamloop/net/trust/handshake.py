@@ -58,7 +58,13 @@ _TRANSPORTS = {
 _GREETINGS = {
     b"BL" + name + letter: (transport, rank)
     for name, transport in _TRANSPORTS.items()
-    for letter, rank in ((b"1", Trust.HUTCH), (b"c", Trust.CENTRE), (b"w", Trust.WORKER), (b"l", Trust.LANE))
+    for letter, rank in (
+        (b"1", Trust.HUTCH),
+        (b"c", Trust.CENTRE),
+        (b"w", Trust.WORKER),
+        (b"g", Trust.GATEWAY),
+        (b"l", Trust.LANE),
+    )
 }
 _GREETING_BYTES = 4
 _NONCE_BYTES, _PROOF_BYTES = 16, 32
@@ -67,6 +73,10 @@ _BADGE = b"BX"
 
 class Stranger(Unreachable):
     """The peer is not a member of this cluster."""
+
+
+class NotGreeted(Unreachable):
+    """The listener hung up on the greeting, as one does that lacks the secret which it names."""
 
 
 async def introduce(
@@ -78,15 +88,20 @@ async def introduce(
     experiment_folder: Path | None = None,
     *,
     for_pixels: bool = False,
+    to_gateway: bool = False,
 ) -> Peer:
     """Root may work on the cluster of the user who owns the `experiment_folder`."""
     loop = asyncio.get_running_loop()
     rank = credentials.rank_towards(address) if credentials else Trust.HUTCH
+    rank = Trust.GATEWAY if to_gateway else rank
     secret = credentials.secrets[rank] if credentials else own_secret()
     hello = next(greeting for greeting, asks in _GREETINGS.items() if asks == (transport, rank))
     hello += secrets.token_bytes(_NONCE_BYTES)
     await loop.sock_sendall(sock, hello)
-    said = hello + await _read(sock, _NONCE_BYTES)
+    try:
+        said = hello + await _read(sock, _NONCE_BYTES)
+    except Unreachable as error:
+        raise NotGreeted(str(error)) from None
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
     if not secret:
         _require_own_user(sock, experiment_folder if os.geteuid() == 0 else None)
@@ -105,6 +120,8 @@ async def admit(
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
     transport, rank = asked
+    if credentials and (credentials.rank, rank) == (Trust.GATEWAY, Trust.HUTCH):
+        raise Unreachable("it will dial again, with the gateways' secret")
     if (least is not None and not rank.includes(least)) or (credentials and rank not in credentials.secrets):
         raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
     secret = credentials.secrets[rank] if credentials else own_secret()

@@ -11,16 +11,25 @@ from beamloop.net.wire import Buffer, Message, Packet, UnknownMessage
 
 
 class Trust(IntEnum):
-    """Each secret is derived from the one above it. A lane's stands apart, and is derived from the hutch's."""
+    """Each secret is derived from the one above it. A lane's and a gateway's follow from the hutch's alone."""
 
-    LANE = -1
+    LANE = -2
+    GATEWAY = -1
     WORKER = 0
     CENTRE = 1
     HUTCH = 2
 
     def includes(self, other: "Trust") -> bool:
-        """Whether a holder of this secret can derive the other."""
-        return self in (other, Trust.HUTCH) or self > other > Trust.LANE
+        """Whether a holder of this secret may do all that one of the other may."""
+        is_at_the_centre = other >= Trust.WORKER
+        return self in (other, Trust.HUTCH) or (self > other and (is_at_the_centre or self == Trust.GATEWAY))
+
+
+# What it takes to count frames, besides a lane's requests. A gateway is asked with its own secret too.
+_FOR_GATEWAYS = {
+    *("ReadCounter", "PeekCounter", "AssignRun", "AskRun", "HealthRequest"),
+    *("ReportSightings", "AskLead", "WorkerState"),  # Among gateways and their own processes.
+}
 
 
 def least_rank(kind: type[Message]) -> Trust:
@@ -38,9 +47,9 @@ class Restricted:
     async def receive(self) -> Packet:
         packet = await self._connection.receive()
         kind = type(packet.message)
-        if kind is not UnknownMessage and not self._rank.includes(
-            least_rank(kind)
-        ):  # That one is only refused.
+        counts_frames = self._rank == Trust.GATEWAY and kind.__name__ in _FOR_GATEWAYS
+        # An unknown message is only refused.
+        if not (kind is UnknownMessage or counts_frames or self._rank.includes(least_rank(kind))):
             self.close()
             raise Refused(f"The {self._rank.name.lower()}'s secret does not allow {kind.__name__}.")
         return packet
