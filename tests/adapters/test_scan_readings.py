@@ -37,7 +37,14 @@ def test_a_reading_waits_for_a_fresh_result():
     assert verdicts.result == FRESH
 
 
-def test_a_reading_fails_if_none_comes():
+def test_a_stall_at_the_end_of_its_time_costs_no_reading():
+    verdicts = Verdicts(Client([STALE, STALE, FRESH]), least_s=0, most_s=0)
+    assert verdicts.trigger().exception(30) is None
+    assert verdicts.result == FRESH
+
+
+def test_a_reading_fails_if_none_comes(monkeypatch):
+    monkeypatch.setattr(devices, "FRESH_WITHIN_S", 0.5)
     with pytest.raises(Unreachable, match="went stale"):
         raise Verdicts(Client([STALE]), least_s=0, most_s=0.5).trigger().exception(30)
 

@@ -228,6 +228,20 @@ def test_what_release_0_7_0_had_acknowledged_stays_so():
     night.run(story)
 
 
+def test_the_loss_is_told_although_the_alarm_of_a_dark_lane_stands_still():
+    night = Night()
+
+    async def story():
+        night.others = [
+            NodeReport("ledger", "ledger", "ready", alarms=("Dark.",), alarm_codes=("lane_silent",))
+        ]
+        await lose(night, 10, included=60)
+        await asyncio.sleep(20)
+        assert await losses(night) == [Loss(400, 0)] and await night.codes() == ["frames_missing"]
+
+    night.run(story)
+
+
 def test_frames_lost_before_a_rest_raise_nothing_at_the_next_arming():
     night = Night()
 

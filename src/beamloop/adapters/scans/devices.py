@@ -23,6 +23,7 @@ from beamloop.model.results import Interval, Result
 
 NO_EPOCH = -1
 MOST_S = 10.0
+FRESH_WITHIN_S = 10.0  # A stall that falls on the end of a trigger may last so long.
 LOOK_AGAIN_S = 0.05
 POSITION_WITHIN_S = 30.0
 RELATIVE_WITHIN_S = (
@@ -58,7 +59,8 @@ class Status:
 class Verdicts:
     """A detector. A trigger counts for `least_s`, and then until `metric` has a verdict. It ends by `most_s`.
 
-    By default that is `MOST_S` after the verdict's `wait_s`, for which the move may upset the jet.
+    By default that is `MOST_S` after the verdict's `wait_s`, for which the move may upset the jet. If the result is
+    stale just then, it waits up to `FRESH_WITHIN_S` more.
     The verdict is against the epoch `against`, or by default the setting from before the knobs' last step. With
     `NO_EPOCH` it is not waited for, but the upset is. `knobs` holds a motor for each knob.
     """
@@ -115,8 +117,8 @@ class Verdicts:
     def _measure(self) -> None:
         self.result, began_s, wait_s = None, time.monotonic(), 0.0
 
-        def left_s() -> float:
-            return max(began_s + self._longest_s(wait_s) - time.monotonic(), 0)
+        def left_s(more_s: float = 0.0) -> float:
+            return max(began_s + self._longest_s(wait_s) + more_s - time.monotonic(), 0)
 
         start, counted_s = self._await_frames()
         wait_s = start.verdict.wait_s
@@ -137,9 +139,9 @@ class Verdicts:
             has_more_time, wait_s = result.verdict.wait_s > wait_s, result.verdict.wait_s
             is_awaited = has_more_time or self._is_stale(result) or self._is_being_indexed(result)
             is_awaited |= nothing_to_judge and self._may_be_upset(result)
-            if result.state != "open" or not is_awaited or not left_s():
+            if result.state != "open" or not is_awaited or not left_s(FRESH_WITHIN_S * result.edge.stale):
                 break
-            time.sleep(min(LOOK_AGAIN_S, left_s()))
+            time.sleep(LOOK_AGAIN_S)
         if result.state != "open":
             raise Refused(
                 f"Something else changed the setting, or the series ended, while epoch {result.epoch} was measured."
@@ -156,14 +158,15 @@ class Verdicts:
         """
         began_s = time.monotonic()
         first_seen_s: dict[int, float] = {}
-        with closing(self.client.watch(self._longest_s())) as results:
+        patience_s = max(self._longest_s(), FRESH_WITHIN_S)
+        with closing(self.client.watch(patience_s)) as results:
             for result in results:
                 waited_s = time.monotonic() - began_s
                 seen_s = first_seen_s.setdefault(result.epoch, waited_s)
                 is_live = (result.kind, result.state) == ("steady", "open") and not result.edge.stale
                 if is_live and result.edge.age_s <= waited_s:
                     return result, waited_s - seen_s
-        raise Unreachable(f"No fresh frames came at a steady setting within {self._longest_s():g} s.")
+        raise Unreachable(f"No fresh frames came at a steady setting within {patience_s:g} s.")
 
     def _may_be_upset(self, result: Result) -> bool:
         """Whether it has yet to count for `least_s` after its move's wait."""

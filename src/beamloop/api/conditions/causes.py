@@ -126,8 +126,8 @@ def _code_of_alarm(alarm: Alarm, node: NodeReport, look: Look) -> str:
         return "archive_unreachable"
     if code == "not_saving" and look.saved_share >= KEEPING_UP:  # The agent does not see what is saved.
         return "results_late"
-    # A lane repeats its count long after a loss.
-    if alarm.code == Code.PIXELS_GIVEN_UP and alarm in look.unchanged_alarms:
+    # A lane repeats its count long after a loss, and the ledger names a dark lane even while the detector rests.
+    if code == "frames_dropped" and alarm in look.unchanged_alarms:
         return "frames_missing"
     sound = [it.state != "silent" and not it.alarms for it in look.nodes if it.role == "store"]
     if (code, node.role) == ("control_down", "store") and 2 * sum(sound) > len(sound):
