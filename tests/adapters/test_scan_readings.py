@@ -1,5 +1,6 @@
 """A scan's reading outlasts a stale moment, and fails only if the result stays stale."""
 
+from itertools import repeat
 from types import SimpleNamespace
 
 import pytest
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from beamloop.adapters.scans import Verdicts, devices
 from beamloop.api.documents import Instrument
-from beamloop.errors import Unreachable
+from beamloop.errors import Refused, Unreachable
 from beamloop.model.results import Verdict
 from tests.api.support import make_result
 
@@ -41,6 +42,16 @@ def test_a_stall_at_the_end_of_its_time_costs_no_reading():
     verdicts = Verdicts(Client([STALE, STALE, FRESH]), least_s=0, most_s=0)
     assert verdicts.trigger().exception(30) is None
     assert verdicts.result == FRESH
+
+
+@pytest.mark.parametrize(("jet_um", "is_read"), [(0.0, True), (1.0, False)])
+def test_an_epoch_that_ends_without_a_change_of_setting_is_measured_again(jet_um, is_read):
+    again = replace(FRESH, epoch=2, cause="hand", setting={"jet_um": jet_um})
+    client, live = Client([replace(FRESH, state="closed"), again]), [FRESH, again]
+    client.watch = lambda _, live=live: (it for it in repeat(live.pop(0)))
+    verdicts = Verdicts(client, least_s=0)
+    assert isinstance(verdicts.trigger().exception(30), Refused) != is_read
+    assert verdicts.result == (again if is_read else None)
 
 
 def test_a_reading_fails_if_none_comes(monkeypatch):

@@ -86,3 +86,31 @@ def test_the_death_of_all_nodes_leaves_an_outage_and_names_each(show_after, page
     show_after(story)
     expect(page.locator("#aftermath")).to_contain_text("700 frames of that time were not saved")
     expect(page.locator("#past-events")).to_contain_text("edge0 died. edge1 died. edge2 died.")
+
+
+def test_an_outage_that_cost_only_pixels_is_not_said_to_have_cost_nothing(show_after, page):
+    async def story(night):
+        night.without_pixels = 7
+        await asyncio.sleep(10)
+
+    show_after(story)
+    expect(page.locator("#past-events")).to_contain_text("7 hits have no pixels.")
+
+
+def test_a_loss_can_be_acknowledged_while_it_lasts(beamline, page):
+    beamline.shown = {"epoch": 0, "warnings": ("lost: 3 counted frames are on no edge node.",)}
+    page.goto(beamline.urls[0])
+    page.click("#now-wrong .critical[data-code=data_lost] button")
+    expect(page.locator("#now-wrong .info[data-code=data_lost]")).to_contain_text("3 counted frames")
+    expect(page.locator("#action.critical")).to_have_count(0)
+
+
+def test_a_yes_ends_soon_after_the_last_answer(show_after, page):
+    show_after(lambda _: asyncio.sleep(0))
+    expect(page.locator("#saving-title")).to_have_text("✓ Yes")
+    page.evaluate(
+        """() => new MutationObserver(() => (window.said ??= new Set()).add(saving.innerText))
+        .observe(saving, { subtree: true, childList: true, characterData: true })"""
+    )
+    page.route("**/api/v1/conditions", lambda route: route.abort())
+    page.wait_for_function("() => [...(window.said ?? [])].some((it) => it.includes('waiting for news'))")

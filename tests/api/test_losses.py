@@ -147,15 +147,22 @@ def test_a_yes_ends_within_a_second_of_the_window_that_lacks_a_frame(included, t
     assert situation_of((), result, windows=windows).saving.title == (title if is_due else "Yes")
 
 
+@pytest.mark.parametrize(("age_s", "title"), [(1.2, "Yes"), (1.8, "Not known")])
+def test_a_yes_outlasts_a_quick_arming(age_s, title):
+    armed = make_result(age_s=age_s)
+    armed = replace(armed, edge=replace(armed.edge, coverage=Coverage(0, 0, None), stale=True))
+    assert situation_of((), armed, saved_share=0.6).saving.title == title
+
+
 def test_a_yes_is_taken_back_between_two_looks():
     night = Night()
 
     async def story():
         for _ in range(10):
-            await asyncio.sleep(10.1)
+            await asyncio.sleep(10.3)
             assert (await night.situation()).saving.level == "ok"
             night.is_publishing = False
-            await asyncio.sleep(1.1)
+            await asyncio.sleep(1.8)
             assert (await night.situation()).saving.title == "Not known"
             night.is_publishing = True
 

@@ -24,6 +24,7 @@ from beamloop.model.results import Interval, Result
 NO_EPOCH = -1
 MOST_S = 10.0
 FRESH_WITHIN_S = 10.0  # A stall that falls on the end of a trigger may last so long.
+MOST_STALLS = 3  # After each, a trigger measures again.
 LOOK_AGAIN_S = 0.05
 POSITION_WITHIN_S = 30.0
 RELATIVE_WITHIN_S = (
@@ -115,20 +116,42 @@ class Verdicts:
         return MOST_S + wait_s if self.most_s is None else self.most_s
 
     def _measure(self) -> None:
-        self.result, began_s, wait_s = None, time.monotonic(), 0.0
+        self.result, began_s = None, time.monotonic()
+        first, counted_s = self._await_frames()
+        against = self.moves.start_of_step(first.epoch) if self.against is None else self.against
+        result = self._await_verdict(first, against, began_s, counted_s)
+        if against is None:
+            against = NO_EPOCH if first.verdict.against is None else first.verdict.against
+        for _ in range(MOST_STALLS):
+            if result.state == "open" or not (again := self._after_a_stall(first)):
+                break
+            result = self._await_verdict(again, against, time.monotonic(), 0.0)
+        if result.state != "open":
+            raise Refused(
+                f"Something else changed the setting, or the series ended, while epoch {result.epoch} was measured."
+            )
+        if self._is_stale(result):
+            what = "result" if result.edge.stale else "yield"
+            raise Unreachable(f"The {what} of epoch {result.epoch} went stale while it was being measured.")
+        self.result = result
+
+    def _after_a_stall(self, first: Result) -> Result | None:
+        """The new epoch, if it has begun only because the knobs could not be read for a moment."""
+        with suppress(Unreachable):
+            again, _ = self._await_frames()
+            if (again.cause, again.run, again.setting) == ("hand", first.run, first.setting):
+                return again
+        return None
+
+    def _await_verdict(self, start: Result, against: int | None, began_s: float, counted_s: float) -> Result:
+        wait_s = start.verdict.wait_s
 
         def left_s(more_s: float = 0.0) -> float:
             return max(began_s + self._longest_s(wait_s) + more_s - time.monotonic(), 0)
 
-        start, counted_s = self._await_frames()
-        wait_s = start.verdict.wait_s
         time.sleep(min(max(self.least_s - counted_s, 0), left_s()))
-        against = self.moves.start_of_step(start.epoch) if self.against is None else self.against
-        nothing_to_judge = (start.verdict.against if against is None else against) in (
-            None,
-            NO_EPOCH,
-            start.epoch,
-        )
+        rival = start.verdict.against if against is None else against
+        nothing_to_judge = rival in (None, NO_EPOCH, start.epoch)
         while True:  # A stale moment costs time, and not the scan.
             result = self.client.wait_for_verdict(
                 start.epoch,
@@ -140,16 +163,8 @@ class Verdicts:
             is_awaited = has_more_time or self._is_stale(result) or self._is_being_indexed(result)
             is_awaited |= nothing_to_judge and self._may_be_upset(result)
             if result.state != "open" or not is_awaited or not left_s(FRESH_WITHIN_S * result.edge.stale):
-                break
+                return result
             time.sleep(LOOK_AGAIN_S)
-        if result.state != "open":
-            raise Refused(
-                f"Something else changed the setting, or the series ended, while epoch {result.epoch} was measured."
-            )
-        if self._is_stale(result):
-            what = "result" if result.edge.stale else "yield"
-            raise Unreachable(f"The {what} of epoch {result.epoch} went stale while it was being measured.")
-        self.result = result
 
     def _await_frames(self) -> tuple[Result, float]:
         """A steady result with frames from after this call, and for how long its epoch has been watched.

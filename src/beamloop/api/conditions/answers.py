@@ -14,7 +14,7 @@ def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look
     worst = next((code for code, kind in KINDS.items() if kind.saving and code in (*causes, *lasting)), None)
     if worst and worst not in lasting and not any(KINDS[it].severity == "critical" for it in lasting):
         return Answer("warning", "Not known", f"This has just been seen: {KINDS[worst].title.lower()}.")
-    doubt, risk = doubt_in(look), next((it for it in conditions if KINDS[it.code].saving), None)
+    doubt, risk = _doubt_in(look), next((it for it in conditions if KINDS[it.code].saving), None)
     if risk and (risk.severity == "critical" or not doubt):
         times_s = [
             node.gauges["disk_time_left_s"]
@@ -33,7 +33,7 @@ def saving_answer(conditions: Sequence[Condition], causes: Collection[str], look
     return Answer("ok", "Yes", "Two nodes keep a copy of each frame.")
 
 
-def doubt_in(look: Look) -> Answer | None:
+def _doubt_in(look: Look) -> Answer | None:
     """What stands against a Yes in the counts alone."""
     if not look.shows_saving:
         if look.saved_share >= KEEPING_UP:

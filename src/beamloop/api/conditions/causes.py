@@ -50,9 +50,11 @@ class Look(NamedTuple):
 
     @property
     def shows_saving(self) -> bool:
-        """Whether counts are fresh. A series that has just ended has no newer frames, unless the next has begun."""
-        edge = self.result.edge if self.result else None
-        return self.is_fresh or bool(edge and edge.coverage.fraction == 1 and edge.age_s < REARMED_WITHIN_S)
+        """Whether counts are fresh. Whole ones may be a little older, as between two series."""
+        if not self.result or self.is_fresh:
+            return self.is_fresh
+        edge = self.result.edge
+        return edge.coverage.included == edge.coverage.captured and edge.age_s < REARMED_WITHIN_S
 
     @property
     def overdue_share(self) -> float:

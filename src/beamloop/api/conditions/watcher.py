@@ -13,7 +13,7 @@ from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
-from beamloop.api.conditions.answers import action_answer, aftermath_of, doubt_in, saving_answer
+from beamloop.api.conditions.answers import action_answer, aftermath_of, saving_answer
 from beamloop.api.conditions.catalogue import DATA_LOST, KINDS
 from beamloop.api.conditions.causes import Look, causes_in
 from beamloop.api.conditions.counts import Totals, newest_windows
@@ -35,7 +35,7 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
-GOOD_FOR_S, DOUBT_GOOD_FOR_S = 4.0, 0.1
+GOOD_FOR_S, ANSWER_GOOD_FOR_S = 4.0, 0.1
 TREND_LOOKS = 4  # Say whether frames are being captured and saved.
 DISK_LOOKS = 60
 NOTICED_WITHIN_LOOKS = 8  # Frames may have been lost for so long before a condition began.
@@ -72,7 +72,7 @@ class Watcher:
         self._idle_at: Place = 0, 0  # The frames before the detector's last rest say nothing about now.
         self._version = math.inf  # Of the result at the last look.
         self._died_unix_s = -math.inf  # When a node was last seen dead.
-        self._doubt: tuple[float, Answer | None] = -math.inf, None  # With when it was worked out.
+        self._answered_s = -math.inf  # When the answer on saving was worked out.
         self._last_look, self._causes = Look((), None), set[str]()
         self._losses_said = frozenset[str]()  # At the last look that had any.
         self._situation: Situation | None = None
@@ -86,18 +86,11 @@ class Watcher:
                 await asyncio.wait_for(self._looked.wait(), GOOD_FOR_S)
             except TimeoutError:
                 raise Unreachable("This API process has not managed to look at the nodes lately.") from None
-        self._situation = self._situation or self._summed_up()
-        if self._situation.saving.level == "ok" and (doubt := self._doubt_now()):
-            return replace(self._situation, saving=doubt)
+        if not self._situation:
+            self._situation = self._summed_up()
+        elif self._host.now() > self._answered_s + ANSWER_GOOD_FOR_S:
+            self._situation = replace(self._situation, saving=self._saving_now())
         return self._situation
-
-    def _doubt_now(self) -> Answer | None:
-        """A Yes cannot wait for the next look to be taken back."""
-        if self._host.now() > self._doubt[0] + DOUBT_GOOD_FOR_S:
-            result = self._feed.held()
-            windows = newest_windows(self._feed.recent, result, WINDOWS_READ, self._idle_at) if result else []
-            self._doubt = self._host.now(), doubt_in(self._last_look._replace(result=result, windows=windows))
-        return self._doubt[1]
 
     def acknowledge(self, until_unix_s: float) -> None:
         self.past.acknowledge(until_unix_s)
@@ -193,23 +186,34 @@ class Watcher:
         is_inherited = any(it.since_unix_s == event.since_unix_s for it in self.past.inherited or ())
         return event.since_unix_s < began_s and event.until_unix_s < began_s + STARTING_S and not is_inherited
 
+    @property
+    def _acknowledged_codes(self) -> set[str]:
+        return {DATA_LOST} if self._losses_said <= self.past.known_losses else set()
+
+    def _unacknowledged(self) -> tuple[Condition, ...]:
+        return tuple(it for it in self._tracker.conditions if it.code not in self._acknowledged_codes)
+
+    def _saving_now(self) -> Answer:
+        """By the newest result, since a Yes cannot wait for the next look to be taken back."""
+        self._answered_s, result = self._host.now(), self._feed.held()
+        windows = newest_windows(self._feed.recent, result, WINDOWS_READ, self._idle_at) if result else []
+        look = self._last_look._replace(result=result, windows=windows)
+        return saving_answer(self._unacknowledged(), self._causes - self._acknowledged_codes, look)
+
     def _summed_up(self) -> Situation:
-        conditions, causes = self._tracker.conditions, self._causes
-        lost = [it for it in conditions if it.code == DATA_LOST]
-        urgent = conditions
-        if self._losses_said <= self.past.known_losses:
-            urgent, causes = tuple(it for it in conditions if it not in lost), causes - {DATA_LOST}
-            conditions = *urgent, *map(_acknowledged, lost)
+        conditions = self._unacknowledged()
+        conditions += tuple(_acknowledged(it) for it in self._tracker.conditions if it not in conditions)
+        is_at_risk = bool(self._tracker.outage) or any(it.code == DATA_LOST for it in conditions)
         past = [it.event for it in self.past.joined if not self.past.is_acknowledged(it)]
         past = [it for it in past if not self._tracker.goes_on(it)]
         past.sort(key=lambda it: -it.until_unix_s)
         without_pixels = self._gaps.hits_without_pixels_in(it.span for it in past if it.span)
         return Situation(
-            saving_answer(urgent, causes, self._last_look),
+            self._saving_now(),
             action_answer(conditions),
             conditions,
             tuple(past[:PAST_SHOWN]),
-            aftermath_of(past, without_pixels, is_at_risk=bool(self._tracker.outage or lost)),
+            aftermath_of(past, without_pixels, is_at_risk=is_at_risk),
             min(self._disk_times_s, default=None),
         )
 
