@@ -19,6 +19,6 @@ The agent sends the tolerances with each move. After such an arrival, the gatewa
 
 **Test.** `tests/control/test_halts.py::test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone`, which was an expected failure. The test before it guards against the failure above. It was not run on real processes.
 
-**What is left.** In doubt the motor is halted. That is so after a move that stalled, if the turn by hand begins within a second of the arrival or of the agent's loss, if another knob never rests, and with a gateway or agent of 0.7.0.
+**What is left.** In doubt the motor is halted. That is so after a move that stalled, if the turn by hand begins within a second of the arrival or of the agent's loss, if another knob never rests, and with a gateway or agent of 0.7.0. The stall is an expected failure of the same test.
 
 **Cost.** Four readings a second during an outage of the agents, until the move has arrived.

@@ -26,3 +26,5 @@ stops. The test is the case with restarts of `test_such_a_stop_is_not_written_ag
 **Changed test.** `control/seeded` required every accepted stop to reach the gateway under its own id, also after its halt. It now
 requires one of the two, and forbids both unless a move came between them. Records at rest still get the ordered stop, which
 harms nothing: leaving them out failed two tests of `control/slow_commits`.
+
+**What is left.** A motor record does not say who stopped it, and the store takes no note in such an outage. So an agent that the halt did not reach cannot know of it, and halts in doubt. That test's case in which the agents take turns is an expected failure.

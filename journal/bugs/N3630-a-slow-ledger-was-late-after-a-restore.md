@@ -15,6 +15,7 @@
 | Before, s | 3.59 | 2.87 | 2.91 | 2.58 | 3.18 |
 | After, s | 2.44 | 2.86 | 2.47 | 2.58 | 2.50 |
 
-Seed 1 still misses the limit, and was not traced. Nor was the change found that had shifted the test's timing.
+Of eight seeds, three miss the limit, by at most 0.26 s. In the two that were traced, the slow leader stands down for a fresher standby while it repairs the store. Passing the lease on then takes 0.5 s, and the standby publishes 0.1 s later.
+Keeping a leader until its first commit would cure that, but would also keep one that never gets there. So it was left. The change that had shifted the test's timing was not found.
 
-**Test.** `tests/ledger/test_handover.py::test_slow_ledgers_publish_within_two_seconds_of_the_stores_return`, which is unchanged.
+**Test.** `tests/ledger/test_handover.py::test_slow_ledgers_publish_within_two_seconds_of_the_stores_return`, which is unchanged. The test after it runs other seeds, and is an expected failure.

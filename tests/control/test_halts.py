@@ -278,8 +278,14 @@ def test_the_stop_of_a_move_halts_it_though_a_late_readback_shows_a_rest_away_fr
     bench.run(story)
 
 
-def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone():
+def in_doubt(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize("stalls_at", [None, in_doubt(50.0, "A late readback shows such a rest too.")])
+def test_the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone(stalls_at):
     bench = Bench()
+    bench.instrument.stalls_at = stalls_at
 
     async def story():
         await begin_long_move(bench)
@@ -407,23 +413,31 @@ def test_a_stop_that_was_halted_for_in_an_edge_outage_leaves_a_later_turn_by_han
     bench.run(story)
 
 
-@pytest.mark.parametrize("restarted", [[], ["agent0", "agent1"]], ids=len)
-def test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started(restarted, monkeypatch):
+@pytest.mark.parametrize(
+    "agents", ["stay", "restart", in_doubt("take turns", "The second has not heard of the halt.")]
+)
+def test_such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started(agents, monkeypatch):
     bench, edges = bench_with_records(monkeypatch, x_mm="m", y_mm="n"), ["edge0", "edge1", "edge2"]
 
     async def story():
         bench.fields["m.DMOV"] = 0
         await asyncio.sleep(1)
-        for name in edges:
+        active = await bench.active_agent()
+        away = [*{"agent0", "agent1"} - {active}] * (agents == "take turns")
+        for name in *edges, *away:
             bench.world.kill(name)
-        await bench.send(id="stop", stop=True)
+        stop = bench.command(id="stop", stop=True)
+        await bench.steering.submit(stop, "tester")
         assert set(bench.written) == {("m.STOP", 1)}
         bench.written.clear()
         bench.fields["n.DMOV"] = 0
-        for name in restarted:
+        restarted = ["agent0", "agent1"] * (agents == "restart")
+        for name in restarted or [active] * bool(away):
             bench.world.kill(name)
-        for name in *restarted, *edges:
+        for name in *restarted, *edges, *away:
             bench.world.start(name)
+        if away:
+            await bench.steering.submit(stop, "tester")
         await asyncio.sleep(15)
         assert (await bench.decision("stop")).reply.status == "accepted"
         assert ("n.STOP", 1) not in bench.written

@@ -154,14 +154,22 @@ def test_a_ledger_that_is_slow_to_take_over_says_so():
     hutch.run(story)
 
 
-def test_slow_ledgers_publish_within_two_seconds_of_the_stores_return():
-    hutch = Hutch()
+def test_slow_ledgers_publish_within_two_seconds_of_the_stores_return(seed=0):
+    hutch = Hutch(seed=seed)
 
     async def story():
         await restore_the_store_while_leading_is_slow(hutch, 0.15)
         assert max(b - a for (a, _), (b, _) in pairwise(hutch.commits)) < 2 + EXPIRY_S
 
     hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It may hand over just before its first commit."
+)
+def test_slow_ledgers_publish_in_time_whatever_the_timing():
+    for seed in range(1, 12):
+        test_slow_ledgers_publish_within_two_seconds_of_the_stores_return(seed)
 
 
 @pytest.mark.parametrize(("standby_s", "hands_over"), [(0.85, False), (0.3, True)])

@@ -14,6 +14,7 @@ from beamloop.api import epoch_lists
 from beamloop.api import old_epochs as api_cache
 from beamloop.api.feed import Feed
 from beamloop.config.members import OLD_EPOCHS_FORMAT, MemberList
+from beamloop.control.epoch_map import revision_writes
 from beamloop.control.store import open_store
 from beamloop.ledger import ledger_state
 from beamloop.ledger.counting import all_epochs, epoch_join
@@ -34,6 +35,7 @@ from beamloop.ledger.queries.messages import (
     OldResultsQuery,
 )
 from beamloop.ledger.recovery import catch_up, checkpointer
+from beamloop.model.indexing import Indexing, Revision
 from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.database import Database
 from tests.ledger.hutch import Hutch, is_hit, outcome_records
@@ -381,19 +383,12 @@ def test_two_viewers_who_ask_for_the_same_epochs_while_the_cache_is_full_both_ge
     hutch.run(story)
 
 
-ON_THE_LOOP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Folding and judging cannot wait for an old epoch."
-)
+ON_THE_LOOP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The map is applied at once.")
 
 
 @pytest.mark.parametrize(
     "need",
-    [
-        "frame",
-        "results",
-        "copy",
-        *(pytest.param(it, marks=ON_THE_LOOP) for it in ("comparison", "late outcome")),
-    ],
+    ["frame", "results", "copy", "comparison", "late outcome", pytest.param("reindex", marks=ON_THE_LOOP)],
 )
 def test_an_old_epoch_is_not_read_from_the_disk_on_the_loop(monkeypatch, need):
     hutch, on_the_loop, read = Hutch(ledgers=1), [], Database.read
@@ -415,6 +410,10 @@ def test_an_old_epoch_is_not_read_from_the_disk_on_the_loop(monkeypatch, need):
             await hutch.ask(CompareQuery(2, 0), CompareAnswer)
         elif need == "results":
             await hutch.ask(OldResultsQuery([0, 1, 2]), OldResultsAnswer)
+        elif need == "reindex":
+            revision = Revision(epochs=(0,), indexing=Indexing(version=1), cell="")
+            await hutch.store.commit({}, revision_writes(1, [revision]))
+            await asyncio.sleep(1)
         elif need == "copy":
             await asyncio.sleep(result_saver.COPY_EVERY_S)
         else:

@@ -4,6 +4,7 @@ An epoch is *recent* until the ledger puts it away, and *old* from then on. An o
 somebody asks for it. Anything that changes it, such as a late frame or a new indexing version, makes it recent again.
 """
 
+import asyncio
 import sys
 import weakref
 from array import array
@@ -21,8 +22,10 @@ from beamloop.model.entries import Grid
 from beamloop.model.exclusions import Spans
 from beamloop.model.records import Table
 from beamloop.net.epoch_store import EpochStore
+from beamloop.net.host import Host
 
 CACHED_OLD_EPOCHS = 64  # When full, the one that was used longest ago goes.
+NEIGHBOURS = 8  # On either side. To judge an epoch, one looks for the nearest steady ones with frames.
 _PLACE = np.dtype([("run", "<i8"), ("first_frame", "<i8")])
 
 
@@ -37,7 +40,9 @@ class AllEpochs(Sequence[EpochEntries]):
     def __init__(self, store: EpochStore, grid: Grid, pages: PageCache) -> None:
         self.recent: dict[int, EpochEntries] = {}
         self.left_out: Mapping[int, Spans] = {}  # As the map has it.
-        self._grid, self._pages = grid, pages
+        self.wanted: set[int] = set()  # Old epochs for which rows wait, until somebody has called `load`.
+        self.asked = asyncio.Event()  # Set when one is wanted.
+        self._store, self._grid, self._pages = store, grid, pages
         self._stored = store.mapping("entries", _Stored, cached=0)
         self._old = store.numbers("old epochs")
         self._places = store.column("places", _PLACE)
@@ -91,6 +96,12 @@ class AllEpochs(Sequence[EpochEntries]):
 
     def in_memory(self, number: int) -> EpochEntries | None:
         return self.recent.get(number) or (self._in_use[number]() if number in self._in_use else None)
+
+    async def load(self, host: Host, number: int) -> None:
+        """Bring an old epoch into memory, with what is stored of it and its neighbours. The loop goes on meanwhile."""
+        if 0 <= number < len(self) and number not in self.recent:
+            await self._store.read_ahead(host, range(max(number - NEIGHBOURS, 0), number + NEIGHBOURS + 1))
+            _ = self[number]
 
     def append(self, epoch_entries: EpochEntries) -> None:
         self.recent[number := len(self)] = epoch_entries

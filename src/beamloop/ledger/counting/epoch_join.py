@@ -1,7 +1,7 @@
 """Assigns saved frames to epochs, and counts them. No I/O.
 
-A row waits until its frame lies below the watermark and its page is in memory. It is then folded into the entries of
-the epoch that holds its frame number. Nothing else about a row, least of all when it arrived, chooses its epoch.
+A row waits until its frame lies below the watermark, and its epoch and page are in memory. It is then folded into the
+epoch that holds its frame number. Nothing else about a row, least of all when it arrived, chooses its epoch.
 Rows that the map does not hold never keep out those that it does: see `aside`.
 """
 
@@ -334,12 +334,23 @@ class EpochJoin:
         self._young.add(epoch.number)
         return epoch_entries
 
-    def _strays_end(self, run: int, frames: kernels.Places, start: int) -> int:
-        """No epoch holds the frame at `start`. Nor does one hold those after it, up to the returned place."""
+    def _end_of_unloaded(self, run: int, frames: kernels.Places, start: int) -> int:
+        """The frames from `start` up to this place wait for an old epoch that is on the disk. This asks for it."""
+        epochs = self.entries_by_epoch
+        index = epochs.index_at(run, int(frames[start]))
+        if index < 0 or epochs.in_memory(number := epochs.numbers_by_place[index]):
+            return start
+        if self._has_its_turn(number):
+            epochs.wanted.add(number)
+            epochs.asked.set()
+        return self._next_epochs_start(run, frames, start)
+
+    def _next_epochs_start(self, run: int, frames: kernels.Places, start: int) -> int:
+        """The place of the first frame before which another epoch begins than before the one at `start`."""
         epochs = self.entries_by_epoch
         index = epochs.index_at(run, int(frames[start])) + 1
-        if index < len(epochs) and (following := epochs.at_place(index).epoch).run == run:
-            return int(np.searchsorted(frames, following.first_frame))
+        if index < len(epochs) and (following := epochs.places[epochs.numbers_by_place[index]])["run"] == run:
+            return int(np.searchsorted(frames, following["first_frame"]))
         return len(frames)
 
     def _has_its_turn(self, number: int) -> bool:
@@ -360,8 +371,12 @@ class EpochJoin:
         frames = parcel.rows["frame"][parcel.waiting]
         left, start = [], 0
         while start < len(frames) and (parcel.run, frame := int(frames[start])) < self.frontier:
+            if (end := self._end_of_unloaded(parcel.run, frames, start)) > start:
+                left.append(parcel.waiting[start:end])
+                start = end
+                continue
             if (epoch_entries := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
-                end = self._strays_end(parcel.run, frames, start)
+                end = self._next_epochs_start(parcel.run, frames, start)
                 self.aside.note_passed(parcel, parcel.waiting[start:end])
                 start = end
                 continue

@@ -231,8 +231,7 @@ class QueryServer:
 
     async def _read_ahead(self, number: int) -> None:
         """An old epoch lies on the disk, for which the loop must not wait."""
-        if number not in self._join.entries_by_epoch.recent:
-            await in_time(self._join.store.read_ahead(self._host, [number]))
+        await in_time(self._join.entries_by_epoch.load(self._host, number))
 
     async def _epoch_entries(self, epoch: int, *, or_open: bool = False) -> EpochEntries:
         """With `or_open`, an open epoch will do although only its newest frames are read."""

@@ -43,6 +43,7 @@ MOST_TIME_COPYING = 0.005  # An epoch of many hours takes long to copy, and resu
 EVICT_EVERY_S = 3.0
 RELEASE_EVERY_S = 10.0
 LOOK_EVERY_S = 0.1
+EPOCHS_A_LOAD = 8
 PAGES_A_LOAD = 16
 SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
 
@@ -117,6 +118,7 @@ class Checkpointer:
         No save is under way then.
         """
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_loading_epochs())
             for work in (self._keep_loading(), self._keep_saving(to_beat), self._keep_evicting()):
                 tasks.create_task(work)
 
@@ -128,6 +130,16 @@ class Checkpointer:
                 self._ledger_state.fold()
             else:
                 await asyncio.sleep(LOOK_EVERY_S / 4)
+
+    async def _keep_loading_epochs(self) -> NoReturn:
+        epochs = self._ledger_state.join.entries_by_epoch
+        while True:
+            await epochs.asked.wait()
+            for number in sorted(epochs.wanted)[:EPOCHS_A_LOAD]:
+                await epochs.load(self._host, number)
+            epochs.wanted.clear()  # The fold asks for the others again.
+            epochs.asked.clear()
+            self._ledger_state.fold()
 
     def _load(self, keys: list[Key]) -> list[tuple[Key, Table]]:
         return [(key, from_by_byte(self._store.read(*_row_of(key)), type_of(key))) for key in keys]
