@@ -28,7 +28,7 @@ A lane that is behind, and whose threads wait for a core, *claims* its cores for
 We had assumed that urgent hits are few. But an epoch stays urgent until 6 s of its frames are counted, which takes 20 s when most are lost. And a hit that does not index costs twenty times
 as much as one that does, so only processor time is a useful bound.
 
-**Giving way has to end.** On one core the demo's lane never caught up, and its first epoch was not final after five minutes. Now a worker gives way for at most 20 s longer than it has lately worked.
+**Giving way has to end.** On one core the demo's lane never caught up, and its first epoch was not final after five minutes. Now a worker takes a turn of 2 s after 20 s ([N3865](bugs/N3865-backfill-took-cores-from-a-lane-after-20-s.md)), and urgent hits keep a steady share ([N3864](bugs/N3864-urgent-hits-starved-behind-a-lane.md)).
 
 | Not built | Why |
 |---|---|

@@ -8,9 +8,9 @@
 
 **Cause.** Niceness does not hold back many threads.
 
-**Fix.** A lane that is behind claims its cores, and workers on them start only one hit a second, but for the first that a verdict waits for. The integrator and the hutch's indexer pause too.
+**Fix.** A lane that is behind claims its cores, and workers on them start only one hit a second, and give a small share of a core to those that a verdict waits for. The integrator and the hutch's indexer pause too.
 [The journal](../frames-come-first.md#workers-give-way) has the figures.
 
 **Test.** `tests/refine/test_giving_way.py`, and the case `workers_take_cores_while_lanes_lose_frames`.
 
-**Cost.** Indexing on that machine nearly stops for up to 20 s, and then goes on at half speed. Workers of another user than the lane's do not give way.
+**Cost.** Indexing on that machine nearly stops, but for 2 s in every 22. Workers of another user than the lane's do not give way.

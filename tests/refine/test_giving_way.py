@@ -2,13 +2,16 @@
 
 import asyncio
 import time
+from collections import defaultdict, deque
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from beamloop.net import core_claims
 from beamloop.net.core_claims import CLAIM_LASTS_S, CoreClaims
 from beamloop.refine.protocol import Priority
-from beamloop.refine.slots import MOST_GIVEN_S, TRICKLE_EVERY_S, URGENT_PROCESSOR_S, URGENT_SHARE
+from beamloop.refine.slots import MOST_GIVEN_S, TRICKLE_EVERY_S, URGENT_PROCESSOR_S, URGENT_SHARE, Slots
 from tests.refine.test_brokers_and_workers import Site
 
 BACKFILL, URGENT = range(3000), range(5000, 5600)
@@ -77,12 +80,28 @@ def test_backfill_ends_on_a_machine_whose_lane_never_catches_up():
     site = Site(workers=1, slots=4)
 
     async def story():
-        claiming = asyncio.create_task(keep_claiming(site.world.hosts["worker0"], 45))
+        claiming = asyncio.create_task(keep_claiming(site.world.hosts["worker0"], 100))
         site.submit(BACKFILL)
-        assert MOST_GIVEN_S + 10 < await site.answered(BACKFILL) < 45
+        assert MOST_GIVEN_S + 10 < await site.answered(BACKFILL) < 100
         await claiming
 
     site.run(story)
+
+
+def test_a_worker_with_many_slots_for_slow_hits_does_a_small_share_of_its_work_in_a_long_overload():
+    def started(is_claimed):
+        backlog, count, running = Mock(waiting=defaultdict(list)), 0, deque()
+        backlog.start_next = lambda: Mock(key=object(), priority=Priority.BACKFILL)
+        slots = Slots(backlog, 16, 60.0)
+        for now in np.arange(0, 200, 0.1):
+            while running and running[0][0] <= now:
+                slots.finished(running.popleft()[1], now, completed=True)
+            slots.note_machine(0.0, now, is_claimed=is_claimed)
+            running += (new := [(now + 0.7, job.key) for job in slots.fill(now)])
+            count += len(new)
+        return count
+
+    assert 0.05 < started(True) / started(False) < 0.2
 
 
 @pytest.fixture

@@ -24,7 +24,8 @@ _LEAST_ASIDE = 8
 TRICKLE_EVERY_S = 1.0  # Or as often as one hit takes. A worker that answered nothing would be called stuck.
 # Urgent hits may take this share of a core, and save up so much processor time. Beyond that they trickle too.
 URGENT_SHARE, URGENT_PROCESSOR_S = 0.025, 0.15
-MOST_GIVEN_S = 20.0  # A worker gives way for at most so much longer than it has lately worked.
+# After giving way for so long, a worker takes a turn. In a short one it would fill all its slots, and lose no speed.
+MOST_GIVEN_S, TURN_S = 20.0, 2.0
 _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
 
@@ -40,7 +41,7 @@ class Slots:
         self._aside: dict[Key, float] = {}
         self.cost_s = 1.0  # Until it is known, nothing is held beyond the slots.
         self._timed = 0
-        self._giving_way = False
+        self._giving_way = self._has_turn = False
         self._trickled_at = -math.inf
         self._processor_s = self._given_s = 0.0
         self._for_urgent_s = URGENT_PROCESSOR_S  # The processor time that is left to them.
@@ -49,13 +50,16 @@ class Slots:
     def note_machine(self, processor_s: float, now: float, *, is_claimed: bool) -> None:
         """`processor_s` is what the whole worker has used so far."""
         passed_s = max(now - self._noted_at, 0.0)
-        self._given_s = max(self._given_s + (passed_s if self._giving_way else -passed_s), 0.0)
+        self._given_s = max(
+            self._given_s + passed_s * (1 if self._giving_way else -MOST_GIVEN_S / TURN_S), 0.0
+        )
+        self._has_turn = self._given_s > (0.0 if self._has_turn else MOST_GIVEN_S)
         has_urgent = self._backlog.waiting[Priority.URGENT] or any(
             job.priority == Priority.URGENT for job, _ in self._running.values()
         )
         used_s = processor_s - self._processor_s if self._giving_way and has_urgent else 0.0
         self._for_urgent_s = min(self._for_urgent_s + URGENT_SHARE * passed_s, URGENT_PROCESSOR_S) - used_s
-        self._giving_way = is_claimed and self._given_s < MOST_GIVEN_S
+        self._giving_way = is_claimed and not self._has_turn
         self._processor_s, self._noted_at = processor_s, now
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
