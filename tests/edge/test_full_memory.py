@@ -43,6 +43,14 @@ def test_a_surge_that_overflows_the_lane_costs_only_pixels_and_each_block_is_rea
     assert len(run.reads) == len(set(run.reads)) and run.most_functions < 50
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lane reduces each block only once.")
+def test_a_surge_that_overflows_the_lane_but_not_the_ring_loses_nothing(monkeypatch):
+    monkeypatch.setattr(overload, "HIT_BYTES", HIT_BYTES)
+    run = FromARing("disks", lambda t: 1 / 7 if t < 3 else 3, 6, block_frames=8, max_bytes=LANE_BYTES)
+    assert run.stored().all() and not run.lost.any()
+    assert (run.ages_s() < 1).all()
+
+
 def test_a_change_to_any_pixel_of_a_buffer_is_noticed():
     pixels = np.random.default_rng(0).integers(0, 1000, (1, 256, 256), np.uint16)
     before = reducing.fingerprint(pixels)

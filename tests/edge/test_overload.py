@@ -10,7 +10,9 @@ import pytest
 
 from beamloop.control.reduction import NO_NEWS, Reducers
 from beamloop.edge import lane
+from beamloop.edge.loans import Loan
 from beamloop.edge.reduce_block import quick_fingerprint
+from beamloop.edge.sending import holdings
 from beamloop.edge.sending.block import Block
 from beamloop.edge.sending.outbox import Channel, Outbox
 from beamloop.edge.sending.send_order import SendOrder
@@ -136,6 +138,28 @@ class SlowerThanDeclared(Overload):
 
 def test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared():
     assert (SlowerThanDeclared("lanes", lambda _: 1 / 5, 6, block_frames=8, window_s=1.0).ages_s() < 1).all()
+
+
+class Lending(Overload):
+    """It notes how long each block that was lost had waited."""
+
+    def _at_first_frame(self):
+        self.waits_s = []
+        for it in self.lanes:
+            it.offer, it._on_lost = partial(self._lend, it.offer), self._note
+
+    def _lend(self, offer, run, info, pixels):
+        offer(run, info, Loan(pixels))
+
+    def _note(self, _, info, __):
+        self.waits_s.append(self.world.now() - self._began - (info["frame"][-1] + 1) / RATE_HZ)
+
+
+@pytest.mark.parametrize("bottleneck", BOTTLENECKS)
+def test_no_lent_frame_is_dropped_before_its_window_has_passed(bottleneck, monkeypatch):
+    monkeypatch.setattr(holdings, "RECORDS_KEPT_S", 2.0)
+    run = Lending(bottleneck, lambda _: 1 / 8, 5, block_frames=32, window_s=2.0)
+    assert len(run.waits_s) > 100 and min(run.waits_s) >= 2.0
 
 
 class SlowToHash(Overload):

@@ -43,7 +43,7 @@ def test_readers_and_the_scrub_slow_down_but_the_archive_keeps_up(monkeypatch, s
         await site.beam(8)
         saved, archived = count_on(site, "edge0") - before[0], count_on(site, "archive0") - before[1]
         assert archived > 0.9 * saved > 0
-        assert scrubbed.count("edge0") <= 2
+        assert 1 <= scrubbed.count("edge0") <= 2
         assert 0.1 < await fetch_s() < 0.3
         set_short(False)
         await site.beam(6)
