@@ -21,9 +21,21 @@ what fails in N3642. So a frame that no node had before the move cannot be given
 
 **Test.** `tests/control/test_high_counter.py` now runs whole agents, and checks every watermark against the frames taken. Its two expected failures pass. `test_counter_glitches.py` and `test_before_a_saved_frame.py` have the rest.
 
-**Cost.**
+**Cost.** In virtual time at 10 kHz, as the mean and the worst of eight moves of each kind, in ms:
 
-COSTS
+| | Before | A lane that saves every 5 ms | Every 50 ms |
+|---|---|---|---|
+| The watermark trails the detector | 47, 62 | 38, 74 | 55, 109 |
+| Settled frames in a command's transition | 23, 28 | 22, 34 | 30, 34 |
+| The same, for a turn by hand | 53, 62 | 36, 52 | 54, 82 |
+| From a command to its motion | 15, 17 | 14, 18 | 29, 58 |
+
+On real processes, N3115's case with syncs of 110 ms gives transitions of 0.03 to 0.05 s. The drill `quick` passes at 2,500 frames/s on six shared cores. The price lies elsewhere:
+
+- Frames that wait in their lanes when a knob moves go to the transition. At 10,000 frames/s, which is twice what those cores could save, `quick` had transitions of 0.21 and 0.24 s.
+- While no frame arrives at all, `captured` stands still and the result is stale. The frames get their epoch when one arrives. After a minute, or 1.5 s after the detector pauses, they go to a transition, unless a gateway still holds them.
+- A move then starts 0.3 s later, and gives all the waiting frames to its transition.
+- The agent asks each edge node 25 times a second, where it asked twice.
 
 **Attempts that failed.** Acting only on a lead of 0.25 s that lasted 1 s missed smaller ones. Going on until the reading of the last rise arrived let 25 ms of frames through. Timestamps in other units gave a pace
 that split sound epochs, and so did the declared rate with pulse trains. The strict rule was twice built and rejected, because it gave a slow disk's backlog to the transition ([N3115](N3115-new-series-lengthened-transitions.md)).
