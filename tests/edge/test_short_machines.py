@@ -49,6 +49,11 @@ class CrowdedNodes(SharedMachine):
         self._slow_intake(node.second_address, self._counted(save))
         self.world.hosts[node.name].processor_times_s = self._times_reader()
 
+    def _at_first_frame(self):
+        super()._at_first_frame()
+        for lane in self.lanes:  # Their calls take no virtual time, so they cannot measure that.
+            lane._threads._waiting = 0.5
+
     def _times_reader(self):
         """A thread waits for a core while more threads are busy than there are cores."""
         times_s = np.zeros(2)
@@ -64,6 +69,19 @@ class CrowdedNodes(SharedMachine):
 @pytest.mark.parametrize(("load", "seconds"), [(1, 5), (3, 5), (10, 15)])
 def test_a_machine_saves_no_less_under_more_load(load, seconds):
     assert CrowdedNodes(3.3 / load, seconds).saved_share(2, seconds) * load > 0.9
+
+
+class NarrowWayToNodes(Overload):
+    """The lanes have cores to spare, and need three quarters of one thread. The nodes say that they lack processors."""
+
+    def _prepare(self, node):
+        self._slow_intake(node.second_address, lambda frames: asyncio.sleep(0.1))
+        self.world.hosts[node.name].processor_times_s = lambda: (0.0, self.world.now())
+
+
+def test_a_lane_whose_threads_never_wait_for_a_core_does_not_hold_them_back_for_a_slow_node():
+    run = NarrowWayToNodes("lanes", lambda _: 1.6, 6, block_frames=64, window_s=1.0)
+    assert run.reduced.all()
 
 
 def test_every_link_carries_second_copies_soon_after_a_restart(monkeypatch):

@@ -69,7 +69,8 @@ class ReducingThreads:
     def _take(self, allowed: float) -> list[Block]:
         """One thread's share of the blocks that wait, up to about the size of the largest block."""
         now, outbox = self._host.now(), self._outbox
-        threads, share = math.ceil(allowed), self._cores_in_use(now) / allowed
+        # Threads that never wait for a core take none from the node, whatever makes its answers late.
+        threads, share = math.ceil(allowed), self.wait_for_cores * self._cores_in_use(now) / allowed
         if self._reducer.reducer is None or not (first := outbox.take_to_reduce(now, share)):
             return []
         blocks, most = (
