@@ -31,19 +31,25 @@ and a quarter ahead. Otherwise the call changes nothing, and warns. At first it 
 
 **A wrong guess:** that such a call should be refused. On a busy machine the timing tool fell a few seconds behind, and the exception ended it.
 
-## A clock of the ids
+## Ids that are due
 
 Runs at LCLS are mostly shorter than a round, so no id repeats within one. Two things still gave a shot another round's value: a tool that outlasts the run (N3502), and a call
 without `run` that is just ahead of its frames, which matched in every run (N3721). In both, the call's ids are those of the present pulses.
 
-So each API process sets a clock by the newest frame, and lets it run at the pace of that run's ids. A call whose ids are all within ten seconds of it is *due*, and says so in its moment.
-It then names no shot of an earlier run, and of a later run only the first twenty seconds. Once a tool has run on without beam, the highest id that it gave is taken for the end of a round.
+A call whose ids all lie within ten seconds of the newest frame's is *due*, and says so in its moment. It then names no shot of an earlier run, and of a later run only the first twenty seconds.
 Ids that have counted for over an hour, as at SwissFEL or the European XFEL, are never due, so nothing changes for them.
+
+The first design ran a clock on from the newest frame, and guessed the end of a round from the highest id. It lived in one API process, and was lost in a pause of ten seconds.
+After a pause, no clock can say which ids are due, since the length of a round is unknown. So it is gone. A tool that gives ids beyond the newest frame for three seconds has *run on*.
+That is stored on the edge nodes, and from then on every call is due, until more frames come. A table that is given ahead of a run comes faster than its pulses, and leaves no mark.
+
+A call without `run` that is not due is taken only if the ids have risen from each run to the next. That reads the runs back to the first fall, which is under an hour of ids.
+If saved frames had reached all its ids, it names no later run.
 
 | Option, of which none was built | Why not |
 |---|---|
 | Declare the length of a round | It is one more setting, and whoever leaves it out gets the old errors |
-| Compare a call with the ids of all runs | It would read every run's rows, and still not tell a correction from the next round |
+| Give a value to the only run that has its id | The call may mean a pulse of another round that has no frame |
 | Bind every due call to the newest run | A call across the end of a run would silently lose half of its values |
 | Refuse to overwrite by id once the beam has stopped | That is how an analysis corrects a run |
 
@@ -52,5 +58,6 @@ Ids that have counted for over an hour, as at SwissFEL or the European XFEL, are
 - A few old shots that are corrected by id just as their ids come round again are taken for the new ones. The manual says to correct them by frame.
 - A tool that is ahead when the ids first come round seems to correct the run's first shots. Both shots' values become missing, and nobody is told, since the
   repeat does not exist yet.
-- Without `run`, an id still matches in every run, unless the call is due, its ids have just passed in the newest run, or that run's ids come round.
+- A tool that falls silent within three seconds of a short run's end, and speaks again a round later before any new frame, seems to correct that run.
+- Values that are given without `run`, over ten seconds ahead of their frames, reach every later run that has their ids.
 - A value of 0.7.0 has no moment. If its id is repeated in the run, it is now missing.

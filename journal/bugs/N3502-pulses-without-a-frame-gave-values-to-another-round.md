@@ -15,9 +15,11 @@
 **Test.** `test_a_tool_that_outlasts_the_beam_gives_nothing_to_the_shots_of_the_round_before`. On real processes, no frame has another shot's delay.
 
 **The second fix.** If a run ends within its first round, no frame shows that its ids come round, and a tool that went on until they did seemed to correct that run.
-But its calls come just when their ids are due. So each API process keeps [a clock of the ids](../later-values.md#a-clock-of-the-ids), and such a call names no saved shot, and warns.
-The test is `test_a_tool_that_outlasts_a_short_run_by_a_round_changes_nothing_and_is_told` in `tests/shots/test_pulse_clock.py`.
+A clock of the ids in each API process told the two apart. It was lost when the tool paused for ten seconds or changed its API process, and did not serve a detector far below `rate_hz`.
 
-**What is left.** The clock is lost if the tool pauses for ten seconds or changes its API process after the beam has stopped. It runs at the declared `rate_hz`, so it does not serve a detector that runs far slower.
+**The third fix** replaced that clock with [a mark on the edge nodes](../later-values.md#ids-that-are-due). A call without `run` also matched in every run if it was not due. It now names no shot, and warns, where the ids have begun again between runs.
+The tests are in `tests/shots/test_due_ids.py`.
 
-**Cost.** After a run of little over one round, its values must be given by `frame`, also those of ids that came only once.
+**What is left** is [what no record can tell apart](../later-values.md#what-cannot-be-told-apart).
+
+**Cost.** After a run of little over one round, or one that its tool has outlasted, values must be given by `frame`. A call by small pulse ids asks the edge nodes one more question.

@@ -12,6 +12,6 @@
 
 **Fix.** [A call whose ids are due](../later-values.md#a-clock-of-the-ids) names no earlier run, and only the start of a later one. If the newest run's ids come round, every call is bound to it.
 
-**Test.** `test_values_that_come_just_ahead_of_their_frames_reach_no_other_run_with_those_ids` in `tests/shots/test_pulse_clock.py`.
+**Test.** `test_values_that_come_just_ahead_of_their_frames_reach_no_other_run_with_those_ids` in `tests/shots/test_due_ids.py`.
 
 **Cost.** With ids that began at 0 within the hour, a due call without `run` misses shots that lie over 20 s into a later run.

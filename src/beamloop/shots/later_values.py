@@ -10,6 +10,7 @@ import math
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.members import VALUES_FORMAT
@@ -27,10 +28,11 @@ from beamloop.model.shot_documents import (
 from beamloop.model.value_names import PULSE_ID
 from beamloop.model.values import MISSING, MISSING_INT, STORED_TYPE, index_run, pack_values, sheets_in
 from beamloop.net.host import Host
+from beamloop.shots import due_ids
+from beamloop.shots.due_ids import REACH_S, STOPPED_AFTER_S
 from beamloop.shots.edge_logs import EdgeLogs
 from beamloop.shots.joining import Columns, are_missing
-from beamloop.shots.pulse_clock import REACH_S, STOPPED_AFTER_S, PulseClock
-from beamloop.shots.pulse_ids import PulseIdReader, RunIds
+from beamloop.shots.pulse_ids import Head, PulseIdReader, RunIds
 from beamloop.storage.batch import Lot
 from beamloop.storage.client import LogClient
 from beamloop.storage.frame_range import RangeReader
@@ -44,7 +46,9 @@ class LaterValueSaver:
     def __init__(self, host: Host, cluster: Cluster, pulse_ids: PulseIdReader) -> None:
         self._host, self._cluster, self._pulse_ids = host, cluster, pulse_ids
         self._log, self._logs = LogClient(host, cluster.nodes("edge")), EdgeLogs(host, cluster)
-        self._clock = PulseClock(cluster.detector.rate_hz)
+        self._running_on = due_ids.RunningOn(cluster.detector.rate_hz)
+        self._marked: tuple[int, int] | None = None  # The newest frame, if a tool has run on after it.
+        self._heads: dict[int, Head | None] = {}  # Of the runs that have ended.
         self._highest = 0  # Of the turns that this process has seen.
         self._newest: tuple[int, int] | None = None
         self._asked_at = self._newest_came_after = -math.inf
@@ -114,7 +118,8 @@ class LaterValueSaver:
         """The run that a call by pulse id means, if that is known, and how far that run or the newest has come."""
         newest_run = await self._newest_run()
         ids, keys = await self._ids_of(newest_run if call.run is None else call.run), np.array(call.keys)
-        frame, reach = ids.head.frame if ids.head else 0, round(REACH_S * self._cluster.detector.rate_hz)
+        rate_hz = self._cluster.detector.rate_hz
+        frame, reach = ids.head.frame if ids.head else 0, round(REACH_S * rate_hz)
         moment = Moment(ids.run, frame, reach, False)
         come_round = bool(ids.bursts and ids.bursts.come_round)
         if ids.bursts and come_round:
@@ -122,8 +127,8 @@ class LaterValueSaver:
                 ids.bursts.are_near(keys, moment) and ids.run == newest_run and await self._frames_come()
             )
             moment = Moment(ids.run, frame, reach * is_recent, is_recent)
-        elif ids.run == newest_run:
-            moment = Moment(ids.run, frame, reach, False, self._clock.due_from(ids, keys, self._host.now()))
+        elif ids.run == newest_run and ids.head and due_ids.may_come_round(ids.head, rate_hz):
+            moment = Moment(ids.run, frame, reach, False, await self._due_from(ids, ids.head, keys))
         if call.run is not None:
             if call.run < newest_run and not await self._host.offload(lambda: ids.have(keys).any()):
                 raise InputError(
@@ -131,8 +136,36 @@ class LaterValueSaver:
                 )
             return call.run, moment
         # Ids that have only just passed are those of the newest run, even if an earlier run had them too.
-        have_passed = len(keys) < MOST_KEYS_SHOWN and ids.have(keys, frame - reach).all()
-        return ids.run if have_passed or come_round else None, moment
+        if come_round or (len(keys) < MOST_KEYS_SHOWN and ids.have(keys, frame - reach).all()):
+            return ids.run, moment
+        if moment.due_from_frame is not None or not ids.head or not due_ids.may_come_round(ids.head, rate_hz):
+            return None, moment
+        if not await self._ids_rise_up_to(ids.run, ids.head):
+            return None, replace(moment, reach_frames=0)
+        return None, replace(moment, have_passed=bool(keys.max() <= ids.head.id))
+
+    async def _due_from(self, ids: RunIds, head: Head, keys: Table) -> int | None:
+        """As `due_ids.due_from`. But once a tool has run on, a call is about the present pulses unless it is a long
+        table of ids that the run lacks."""
+        rate_hz, newest = self._cluster.detector.rate_hz, (ids.run, head.frame)
+        if self._marked != newest and self._running_on.shows_in(ids, head, keys, self._host.now()):
+            await self._save(due_ids.mark(ids.run, head))
+        elif self._marked != newest and not await self._logs.ask(partial(due_ids.is_marked, ids.run, head)):
+            return due_ids.due_from(ids, head, keys, rate_hz)
+        self._marked = newest
+        is_long = len(keys) >= min(REACH_S * rate_hz, MOST_KEYS_SHOWN)
+        return None if is_long and not ids.have(keys).any() else head.frame + 1
+
+    async def _ids_rise_up_to(self, run: int, later: Head) -> bool:
+        """Whether the ids have never begun again from one run to the next."""
+        for earlier in reversed(range(1, run)):
+            if earlier not in self._heads:
+                self._heads[earlier] = (await self._ids_of(earlier)).head
+            if head := self._heads[earlier]:
+                if head.highest_id > min(later.first_id, later.id):
+                    return False
+                later = head
+        return True
 
     async def _newest_run(self) -> int:
         asked_at, newest = self._host.now(), await self._logs.newest_saved()

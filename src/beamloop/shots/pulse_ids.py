@@ -60,8 +60,6 @@ class Bursts:
 
     def meant(self, frames: Table, ids: Table, moment: Moment | None) -> tuple[Table, Table]:
         """For values that were given by these frames' ids: which may be meant for the frame, and which surely are."""
-        if moment and not moment.reach_frames:
-            return np.zeros(len(frames), bool), np.zeros(len(frames), bool)
         bursts = np.searchsorted(self._firsts, frames, "right") - 1
         first, end = self._span(moment)
         count = self._count(self._ranks[bursts], first, end)
@@ -81,8 +79,6 @@ class Bursts:
 
     def count_unclear(self, ids: Table, moment: Moment) -> int:
         """How many of these ids may name several shots."""
-        if not moment.reach_frames:
-            return len(np.unique(ids))
         ranks = self._ranks_of(np.unique(ids))
         count, is_unique = (
             self._count(ranks, *self._span(moment)),
@@ -165,6 +161,8 @@ class Naming(NamedTuple):
     def meant(self, frames: Table, ids: Table, moment: Moment | None) -> tuple[Table, Table]:
         """As `Bursts.meant`, for a call at a moment of any run."""
         meant = sure = np.ones(len(frames), bool)
+        if moment and (not moment.reach_frames or (moment.have_passed and moment.run < self.run)):
+            return ~meant, sure
         if self.bursts:
             meant, sure = self.bursts.meant(
                 frames, ids, moment if moment and moment.run == self.run else None
@@ -212,6 +210,8 @@ class RunIds:
 
     def count_unclear(self, ids: Table, moment: Moment) -> int:
         """How many of these distinct ids may name several shots, or one other than that which is due."""
+        if not moment.reach_frames:
+            return len(ids)
         repeated = self.bursts.count_unclear(ids, moment) if self.bursts else 0
         if not moment.due_from_frame:
             return repeated
