@@ -92,6 +92,34 @@ def test_a_faulty_judging_process_holds_up_no_count_and_changes_no_verdict(monke
     hutch.run(story)
 
 
+@pytest.mark.parametrize("moves", [True, False])
+@pytest.mark.parametrize("answer_s", [1.5, 10**6])
+def test_a_fresh_result_has_a_fresh_hit_rate_while_the_judging_process_is_late(monkeypatch, answer_s, moves):
+    hutch, rich_from = Hutch(ledgers=1), [np.inf]
+
+    def is_hit(frames):
+        frames = np.asarray(frames)
+        return frames * 2654435761 % 1009 < np.where(frames >= rich_from[0], 800, 50)
+
+    monkeypatch.setattr("tests.ledger.hutch.is_hit", is_hit)
+
+    async def story():
+        await asyncio.sleep(2)
+        hutch.world.hosts["ledger0"].child.answer_s, rich_from[0] = answer_s, hutch.captured
+        since = len(hutch.commits)
+        if moves:
+            hutch.change()
+        await asyncio.sleep(3)
+        edges = [head.current.edge for _, head in hutch.commits[since:]]
+        for edge in (it for it in edges if it.coverage.included > 0.5 * RATE_HZ):
+            assert not edge.stale and edge.hit_rate.low <= edge.hit_rate.value <= edge.hit_rate.high
+            assert edge.hit_rate.value == pytest.approx(edge.hits / edge.coverage.included, abs=0.12)
+        assert edges[-1].coverage.included > 2 * RATE_HZ
+        await hutch.finish()
+
+    hutch.run(story)
+
+
 def test_a_call_that_was_shown_stands_through_a_takeover_by_a_ledger_whose_process_hangs(monkeypatch):
     hutch = tripled_by_the_move(monkeypatch, ledgers=2)
 

@@ -20,7 +20,7 @@ from beamloop.ledger.judging.assessment import Shown
 from beamloop.ledger.judging.best_setting import in_steps
 from beamloop.ledger.judging.judge import Judge
 from beamloop.ledger.judging.pickling import keep_newest
-from beamloop.model.results import Result, Site, TagResult, Verdict
+from beamloop.model.results import Interval, Result, Site, TagResult, Verdict
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.shift.best import finish
 from beamloop.verdicts.stretch_means import FACTORS
@@ -33,6 +33,7 @@ OLDER_SHARE = 0.25  # Of the time, while those are always due.
 # The least time from one assessment of an epoch to its next, unless it is retired. Sooner than a slice, little is new.
 UNDECIDED_EVERY_S, CALLED_EVERY_S, REFERENCE_EVERY_S, OLDER_EVERY_S = 0.06, 0.12, 0.2, 1.0
 LOOK_EVERY_S = 0.025
+LATE_AFTER_S = 0.3  # A running epoch's hit rate lags its counts by no more than this.
 
 
 class Extent(IntEnum):
@@ -51,6 +52,18 @@ class Finished(NamedTuple):
     best_epoch: int | None = None
 
 
+class _Counted(NamedTuple):
+    """How far the counts of an epoch had come."""
+
+    end_frame: int
+    hit_rate: float  # Of the frames with beam and jet.
+
+    @classmethod
+    def of(cls, epoch_entries: EpochEntries) -> "_Counted":
+        totals = epoch_entries.totals
+        return cls(epoch_entries.full_until, totals["usable_hits"] / max(totals["usable"], 1))
+
+
 class Assessor:
     """For one tenure. Until `run` has begun, it assesses an epoch as soon as that is asked for."""
 
@@ -66,6 +79,7 @@ class Assessor:
         self._now = now
         self._due: dict[int, None] = {}  # In the order in which they have become so.
         self._assessed_at = OrderedDict[int, float]()
+        self._rests_on = OrderedDict[int, _Counted]()  # As they were when its last assessment began.
         self._has_due = asyncio.Event()
         self._in_hand: int | None = None
         self._is_overtaken = False  # The slices of the one in hand have changed since its attempt succeeded.
@@ -92,6 +106,19 @@ class Assessor:
             self._ask([number] * (found is not None or number != self._in_hand))
             return None
         return found._replace(shown=self._judge.with_counts(found.shown, epoch_entries))
+
+    def hit_rate(self, epoch_entries: EpochEntries, assessed: Interval | None) -> Interval | None:
+        """A result is as fresh as its counts. So while a running epoch's assessment is late, its rate follows them."""
+        epoch, now = epoch_entries.epoch, _Counted.of(epoch_entries)
+        then = self._rests_on.get(epoch.number, _Counted(epoch.first_frame, 0.0))
+        is_late = now.end_frame - then.end_frame > LATE_AFTER_S * epoch_entries.rate_hz
+        if not (is_late and self._is_running and epoch.end_frame is None and epoch_entries.totals["usable"]):
+            return assessed
+        if not (assessed and assessed.value):
+            return Interval(now.hit_rate, 0.0, 1.0)
+        factor = now.hit_rate / (then.hit_rate or assessed.value)
+        low, high = assessed.low * min(factor, 1), assessed.high * max(factor, 1)
+        return Interval(min(assessed.value * factor, 1.0), low, min(high, 1.0))
 
     async def run(self, on_finished: Callable[[int, bool], None]) -> NoReturn:
         """`on_finished` is told of each epoch whose assessment has changed, and whether people wait for that change."""
@@ -139,10 +166,11 @@ class Assessor:
 
     async def _renew(self, number: int, on_finished: Callable[[int, bool], None]) -> None:
         """A running epoch does not wait while earlier ones are weighed. Each of those has its own turn."""
-        review = self._judge.review
+        review, counted = self._judge.review, _Counted.of(self._entries_by_epoch[number])
         renews = review.with_reference(number) if number in self._judge.retired else (number,)
         if (new := await self._judge.calculations.finish(partial(self._assess, number), renews)) is None:
             return
+        keep_newest(self._rests_on, number, counted, KEPT_EPOCHS)
         self._is_overtaken, old = False, self._finished.get(number)
         if old and old.indexing_version == new.indexing_version:  # The verdict does not wait for the search.
             self._keep(number, new._replace(extent=min(new.extent, old.extent), best_epoch=old.best_epoch))

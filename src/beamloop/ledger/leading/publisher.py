@@ -445,6 +445,7 @@ class Publisher:
             shown = as_published(epoch_entries, totals, old)
         elif alike and shown.hutch is None and number < self._judge.first_recent:
             shown = shown._replace(hutch=alike.hutch)
+        shown = shown._replace(hit_rate=self.assessor.hit_rate(epoch_entries, shown.hit_rate))
         new = self._composed(epoch_entries, totals, epoch_entries.missing, shown)
         if new.state == "final" and not (last.extent == Extent.FINAL or (alike and self._is_settled(alike))):
             new = replace(new, state="closed")
