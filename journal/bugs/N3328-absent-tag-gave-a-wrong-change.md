@@ -1,6 +1,6 @@
 # N3328: a dark lane that held one tag gave a wrong change
 
-**State.** Fixed for tags by frame number.
+**State.** Fixed for verdicts and intervals. Open for trials.
 
 **Found by.** A model that tested the clients on real processes.
 
@@ -14,4 +14,7 @@
 
 **Cost.** Hardly any move is called on all frames until the lane is back.
 
-**What is left.** Tags by slot or by sender, which a missing frame does not show; a tag that keeps over 5% of its frames; the indexing rate and the resolution; and trials, which were not looked at.
+**The second fix.** That left out tags by slot or sender, a tag that keeps some frames, the indexing rate and the resolution. Now one rule gives each tag its missing frames, at its own rates in this epoch, or at any if it has next to none.
+A sender's shares come from the epoch's complete slices. Without those, all missing frames may be any one tag's, so a declared tag that is not in use also costs verdicts during a loss.
+
+**What is left.** A trial counts the frames that arrive, whatever their tags. So its answer is then about those frames. That has no test.

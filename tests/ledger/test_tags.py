@@ -203,19 +203,24 @@ def test_no_tag_counts_its_hits_as_refined_while_there_is_no_cell():
     check_every_result([it for it in shift.play().seen if it.epoch == 0])
 
 
-def test_the_limits_of_all_frames_allow_for_a_tag_whose_frames_are_missing(chances):
+@pytest.mark.parametrize(("tagging", "kept_of_5"), [(ALTERNATE, 0), (BY_SENDER, 0), (ALTERNATE, 1)])
+def test_the_limits_of_all_frames_allow_for_a_tag_whose_frames_are_missing(chances, tagging, kept_of_5):
     chances[:] = 0.2
-    hutch = tagged_hutch(ALTERNATE)
+    hutch = tagged_hutch(tagging)
 
     async def story():
         await asyncio.sleep(4)
-        hutch.unsent = lambda frames: frames % 2 == 1
+        hutch.unsent = lambda frames: (frames % 2 == 1) & (frames % 5 >= kept_of_5)
         await asyncio.sleep(1)
         chances[hutch.captured | 1 :: 2] = 0.9
-        hutch.change(tagging=ALTERNATE)
+        hutch.change(tagging=tagging)
         await asyncio.sleep(20)
-        rate = hutch.seen.results[1].edge.hit_rate
-        assert rate.low < 0.2 / 2 < (0.2 + 0.9) / 2 < rate.high
+        result = hutch.seen.results[1]
+        assert result.edge.hit_rate.low < (0.2 + 0.9) / 2 < result.edge.hit_rate.high
+        if not kept_of_5:
+            assert result.edge.hit_rate.low < 0.2 / 2
+            assert result.remote.index_rate.low < result.remote.index_rate.value / 4
+            assert "same" not in (result.verdict.index_rate, result.verdict.resolution)
 
     hutch.run(story)
 
