@@ -84,8 +84,16 @@ def test_a_second_move_of_one_knob_is_not_credited_with_what_the_first_did_behin
     verdicts(review, 1, level(0.1, 1.5), 1.0, jet_um=Wait())
     found = verdicts(review, 2, np.r_[level(0.3, 2.5), level(0.6, 8)], 2.0, jet_um=Wait())
     assert not is_called(found) and "beamloop compare" in found[-1].detail
-    assert found[2].so_far.hit_rate.call == "higher"
+    assert {it.so_far.hit_rate.call for it in found} == {"undecided"}
     assert review.verdict(2, 0).hit_rate == "better"
+
+
+@pytest.mark.parametrize("first", [0.2, 0.3])
+def test_a_knob_that_is_nudged_on_within_its_wait_still_gets_the_quick_statement(first):
+    review = new_review()
+    verdicts(review, 0, level(0.2, 15), 0.0)
+    verdicts(review, 1, level(first, 1.5), 1.0, jet_um=Wait())
+    assert verdicts(review, 2, level(0.6, 2.5), 2.0, jet_um=Wait())[2].so_far.hit_rate.call == "higher"
 
 
 @pytest.mark.parametrize("rested_at", [0.0, 1.0], ids=["away and back", "elsewhere"])

@@ -82,8 +82,9 @@ def state(stay: Stay, befores: Iterable[Before], last: SoFar, metrics: Collectio
         while (
             signs and _may_be_upset(earlier[-1], earlier[0].gap_s, reach_s) and (older := next(befores, None))
         ):
-            earlier.append(older)
             signs = dict(signs.items() & _signs(stay, older, signs).items())
+            signs = dict(signs.items() - _hidden_signs(earlier[-1], older, signs).items())
+            earlier.append(older)
         for metric, sign in (signs | led).items():
             statements[metric] = Statement("higher" if sign > 0 else "lower", round(stay.evidence.seconds, 2))
     if standing:
@@ -115,6 +116,15 @@ def _signs(
 ) -> dict[str, float]:
     pair = Pair(before.evidence, stay.evidence, before.gap_s, move_s=before.gap_s if is_newest else None)
     return quick_signs(pair, metrics)
+
+
+def _hidden_signs(before: Before, older: Before, metrics: Collection[str]) -> dict[str, float]:
+    """A stay that went one way and ended within its wait may have been upset, and hide a change the other way."""
+    if not metrics or before.evidence.has_settled:
+        return {}
+    gap_s = max(older.gap_s - before.gap_s - before.evidence.seconds, 0.0)
+    shown = quick_signs(Pair(older.evidence, before.evidence, gap_s), metrics)
+    return {metric: -sign for metric, sign in shown.items()}
 
 
 def _may_be_upset(before: Before, move_s: float, reach_s: float) -> bool:
