@@ -8,9 +8,9 @@
 
 **Cause.** Since N3321 the first position is watched for the whole of `most_s`.
 
-**Fix.** Without a limit, it is watched for as long as by default. A finite `most_s` is still spent in full.
+**Fix.** It is watched for as long as by default, or for `most_s` if that is less. At first a finite `most_s` was still spent in full, even an hour.
 
-**Test.** `api/scans_and_pv::a_search_without_a_time_limit_leaves_its_first_position`.
+**Test.** `api/scans_and_pv::a_search_with_all_the_time_in_the_world_leaves_its_first_position`.
 
 **Cost.** None.
 

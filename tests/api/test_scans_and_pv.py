@@ -178,6 +178,8 @@ def test_the_first_position_of_a_search_is_watched_for_as_long_as_a_close_call(h
     assert first["captured"] >= RATE_HZ and verdicts.least_s == 0
 
 
-def test_a_search_without_a_time_limit_leaves_its_first_position(hutch):
+@pytest.mark.parametrize("most_s", [math.inf, 3600])
+def test_a_search_with_all_the_time_in_the_world_leaves_its_first_position(hutch, monkeypatch, most_s):
+    monkeypatch.setattr("beamloop.adapters.scans.plans.MOST_S", 1.0)
     hutch.shown = lambda result: without_yield(result, has_cell=False)
-    assert search(hutch, math.inf) == 3
+    assert search(hutch, most_s) == 3

@@ -1,7 +1,6 @@
 """Bluesky plans that steer by verdicts."""
 
 import logging
-import math
 from collections.abc import Generator, Iterable
 from typing import Any
 
@@ -18,7 +17,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     """Visit each position, judge it against the best so far, then move to the best and return it.
 
     A clearly worse position is left as soon as its verdict is in, so the beam time goes to the close calls.
-    The first has nothing to be judged against. It gets as long as a close call, so that the two can be compared.
+    The first has nothing to be judged against. It gets as long as a close call does by default, within `most_s`.
     Where the verdict is neither better nor worse, the curve that a tune fits picks the leader. The positions that
     could not be told from the best are then logged as a warning.
     If nothing could be measured anywhere, the plan fails and the knob stays at the last position.
@@ -35,7 +34,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
         nonlocal best
         earlier, least_s = verdicts.against, verdicts.least_s
         verdicts.against = NO_EPOCH
-        verdicts.least_s = max(least_s, MOST_S) if verdicts.most_s == math.inf else math.inf
+        verdicts.least_s = max(least_s, MOST_S)
         first: Result | None = None
         seen, rivals = (
             list[Visit](),
