@@ -128,6 +128,11 @@ def play(world: World, seed: int, looks: list[Look] | None = None) -> Outcome:
             recent.append(now * SLICE_S)
             now = settled = now + LAG_SLICES + round(world.move_s / SLICE_S)
             moves += 1
+    if not (
+        world.hold or tracker.has_ended or tracker.home is None
+    ):  # At its limit, it goes to the best place.
+        asked = (2 * tracker.home - 1) * world.reach
+        actual = actual.clip(asked - world.backlash / 2, asked + world.backlash / 2)
     good = np.flatnonzero((np.convolve(got, np.ones(100), "valid") > 75) & (got[:-99] > 0.8))
     last = math.nan if tracker.home is None else float(curve(actual - optimum[min(now, size - 1)]))
     return Outcome(

@@ -105,7 +105,16 @@ def test_the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump():
     assert np.mean([it.is_right for it in looks if it.is_confirmed and it.since_jump_s < 2]) >= 0.9
 
 
-@pytest.mark.xfail(strict=True, reason="Two searches on so few crystals hardly fit into the time limit.")
+def test_one_search_that_misses_a_peak_does_not_overrule_one_that_found_it():
+    tracker, place = Tracker(np.array([0.5]), (False,), np.random.default_rng(0), hold=False), 0.5
+    while not tracker.has_ended:
+        is_off = tracker.home is not None and tracker.phase == "searching" and not tracker._failed_searches
+        crystals = 4 + 400 * math.exp(-(((place - 0.6) / 0.06) ** 2) / 2) * (not is_off)
+        tracker.take(Reading((place,), 0.4, math.inf, Count(crystals, 4000)), 0.4)
+        place = place if (next_place := tracker.next_place(0.2)) is None else next_place[0]
+    assert tracker.home == pytest.approx([0.6], abs=0.02)
+
+
 def test_a_tune_finds_a_faint_peak_without_a_ring():
     assert all(play(ONCE._replace(rate_hz=500, ring=False), seed).last_share > 0.8 for seed in (37, 84, 108))
 
