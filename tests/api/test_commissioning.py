@@ -1,5 +1,6 @@
 """Commissioning, against a jet whose upsets and lag are known, and the keeping of its outcome."""
 
+from random import Random
 from types import SimpleNamespace
 
 import numpy as np
@@ -82,9 +83,11 @@ class Jet:
 class JetWithUpsetIndexing(Jet):
     """Its upsets leave the hit rate alone. Twenty hits of each slice have an outcome, except in the newest slices."""
 
+    draw = 0
+
     def get(self, path, _):
         number, first = int(path.split("/")[1]), int(path.partition("=")[2])
-        random, times_s = np.random.default_rng([5, number]), np.arange(170) * SLICE_S
+        random, times_s = np.random.default_rng([self.draw, number]), np.arange(170) * SLICE_S
         is_upset = times_s < (number > 4) * self._upset_s(number // 2 - 2) - 0.01
         answered = 20 * (np.arange(170) % 40 < 38)
         hits, indexed = (
@@ -156,18 +159,31 @@ def test_it_finds_the_longest_upset_and_the_lag_and_comes_back_from_both_sides()
     assert "1 in 40" in " ".join(outcome.report) and jet.warnings[0] in outcome.report
 
 
+_TAKEN_FOR_WANDER = pytest.mark.xfail(
+    strict=True, reason="N3923: one dip among few counts may pass for wander."
+)
+
+
 @pytest.mark.parametrize(
-    ("upset_s", "depth", "least_s", "most_s"),
+    ("upset_s", "depth", "least_s", "most_s", "most_missed"),
     [
-        (lambda move: 0.0, 1.0, 0.0, 0.0),
-        (lambda move: 1.5 * (move == 7), 0.4, 1.5, 2.2),
-        (lambda move: 1.2, 0.85, 1.2, 2.0),
+        (lambda move: 0.0, 1.0, 0.0, 0.0, 0),
+        (lambda move: 1.5 * (move == 7), 0.4, 1.5, 2.2, 2),
+        pytest.param(lambda move: 1.5 * (move == 7), 0.4, 1.5, 2.2, 0, marks=_TAKEN_FOR_WANDER),
+        (lambda move: 1.2, 0.85, 1.2, 2.0, 0),
     ],
 )
-def test_an_upset_of_the_indexing_rate_alone_is_found(upset_s, depth, least_s, most_s):
-    outcome = commission(JetWithUpsetIndexing(upset_s, depth=depth))
-    assert outcome.holds and least_s <= outcome.upset_s <= most_s
-    assert "only the resolution" in " ".join(outcome.report)
+def test_an_upset_of_the_indexing_rate_alone_is_found(
+    monkeypatch, upset_s, depth, least_s, most_s, most_missed
+):
+    missed = 0
+    for draw in range(20):  # Of the frames, and of the order of the moves.
+        monkeypatch.setattr("beamloop.api.commissioning.plan.random", Random(draw))
+        (jet := JetWithUpsetIndexing(upset_s, depth=depth)).draw = draw
+        outcome = commission(jet)
+        missed += outcome.upset_s < least_s
+        assert outcome.holds and outcome.upset_s <= most_s and missed <= most_missed, draw
+        assert "only the resolution" in " ".join(outcome.report)
 
 
 def test_it_says_so_if_no_hits_were_indexed():

@@ -40,6 +40,22 @@ def test_on_two_cores_it_shows_a_verdict_and_ctrl_c_leaves_nothing_behind(tmp_pa
 
 
 @pytest.mark.system
+@pytest.mark.xfail(strict=False, reason="N3043: on two slow cores the demo drops frames.")
+def test_on_two_cores_a_trial_and_a_tune_come_to_their_answers(tmp_path):
+    address = free_address()
+    with (
+        demo_process(tmp_path, address.split(":")[1], "--no-tour") as demo,
+        beamloop.connect(address) as client,
+    ):
+        read_until(demo, "yield")
+        next(client.follow())
+        client.wait_for_move(client.steer(jet_um=2))
+        next(it for it in client.follow() if not it.edge.stale)
+        assert client.try_setting(jet_um=12, max_seconds=90).verdict.yield_ == "better"
+        assert client.tune(jet_um=(-40, 40), max_seconds=90).ending == "found"
+
+
+@pytest.mark.system
 def test_a_port_in_use_is_named(tmp_path):
     with (
         socket.create_server(("127.0.0.1", 0)) as taken,

@@ -10,10 +10,11 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.ledger.queries import live_frames
 from beamloop.ledger.queries.live_words import diagnose
 from beamloop.ledger.queries.messages import LiveAnswer, LiveQuery
+from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import BatchId, Kind, Records, RowFlag
 from beamloop.storage.batch import Lot
-from tests.ledger.hutch import Hutch, frame_records
+from tests.ledger.hutch import READER, Hutch, frame_records
 
 NO_RING, UNKNOWN = RowFlag.NO_SOLVENT, RowFlag.NO_SOLVENT | RowFlag.JET_UNKNOWN
 
@@ -46,6 +47,13 @@ def test_a_negative_monitor_is_not_said_to_read_zero():
     rows = frame_records(np.arange(100)).rows
     rows["monitor"] = -3.2
     assert diagnose(rows[:0], rows, 12, 0.05, sees_ring=True)[1].startswith("The monitor is negative")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N3179: a negative monitor counts as no beam.")
+def test_bright_frames_with_a_negative_monitor_count_towards_the_hit_rate():
+    records, epoch = frame_records(np.arange(100)), Epoch(0, "steady", 1, 0, None, {})
+    records.rows["monitor"], records.rows["background"] = -3.2, 1.0
+    assert (READER.marks(records, epoch, READER.vectors(records, epoch)) & Mark.USABLE).all()
 
 
 def test_a_ring_beyond_the_detector_is_no_missed_jet():

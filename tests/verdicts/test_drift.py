@@ -230,12 +230,16 @@ def test_a_threefold_change_is_called_after_a_lag_of_a_minute_on_a_steady_jet():
     assert stay(review, 2, level(0.03, 30)).report().verdict.yield_ == "better"
 
 
-def test_nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_bring_a_call():
+_MAY_BE_A_STEP = pytest.mark.xfail(strict=True, reason="N3921: a step of the jet is feared in a long move.")
+
+
+@pytest.mark.parametrize("factor", [2.5, pytest.param(1.75, marks=_MAY_BE_A_STEP)])
+def test_nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_bring_a_call(factor):
     review = VerdictState(GRID)
     stay(review, 0, level(0.01, 10))
     stay(review, 1, level(0.01, 30), "transition")
-    hand = stay(review, 2, level(0.025, 1))
-    verdicts = [go_on(hand, level(0.025, 2)).verdict for _ in range(50)]
+    hand = stay(review, 2, level(0.01 * factor, 1))
+    verdicts = [go_on(hand, level(0.01 * factor, 2)).verdict for _ in range(50)]
     assert (verdicts[3].yield_, verdicts[-1].yield_) == ("undecided", "better")
     assert not any("will not help" in verdict.detail for verdict in verdicts)
 
