@@ -421,7 +421,14 @@ SHIFT_TRUST = [
     ),
     Case("one move in eight makes it rough and slow", _USUAL, roughen_now_and_then, **_SHIFT),
     *(
-        Case(f"after 20 calm moves, the first to {name}", jet, step, changes_a_run=1, least_quiet_moves=20)
+        Case(
+            f"after 20 calm moves, the first to {name}",
+            jet,
+            step,
+            changes_a_run=1,
+            least_quiet_moves=20,
+            quiet_moves=19,
+        )
         for name, jet, step in [
             ("roughen and slow it", _USUAL, roughen_and_slow),
             ("halve it for 3 s", _jet(upset_s=(3, 3)), dip),

@@ -1,9 +1,9 @@
 """The share of false verdicts on every jet of the suites, in virtual time.
 
-python -m benchmarks.verdicts.false_verdicts [--moves N] [--trace FILE] [--only WORD] [--shard I/N] [--seed N]
+python -m benchmarks.verdicts.false_verdicts [NUMBER ...] [--moves N] [--trace FILE] [--only WORD] [--seed N]
 
 Each jet is played with the `upset_s` that its case declares, with the default wait, and with no wait unless its moves
-upset it or make it rougher.
+upset it or make it rougher. It fails if the upper 95% limit of any share exceeds what is allowed.
 """
 
 import argparse
@@ -12,19 +12,23 @@ import os
 import re
 import secrets
 import sys
-import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from multiprocessing import Pipe, get_context
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import numpy as np
+from scipy.stats import beta
 
 from beamloop.ledger.judging.hutch_sample import compile_kernels
 from beamloop.ledger.judging.verdict_state import warm_up
 from beamloop.verdicts.risk import ALLOWED
 from benchmarks.verdicts import cases
 from benchmarks.verdicts.cases import Case
-from benchmarks.verdicts.watch import METRICS, Change, play
+from benchmarks.verdicts.jet import Setting
+from benchmarks.verdicts.looking import WatchedShift
+from benchmarks.verdicts.watch import METRICS, Change, begin, play, watch
 
 
 def all_cases(traces: list[Path]) -> list[Case]:
@@ -66,13 +70,45 @@ def is_idle(change: Change) -> bool:
     return not change.due("yield_") and change.after.sigma >= change.before.sigma
 
 
+def first_moves(case: Case, run: int, seed: int, every_look: bool) -> list[Change]:
+    """The case's one move, after each number of quiet moves that it allows.
+
+    Each is played in a fork of one quiet shift, which saves playing that shift anew for every move.
+    """
+    shift, setting, random = begin(case, run, seed, True, every_look, direct=True, sparing=not every_look)
+    changes = []
+    for quiet_moves, luck in enumerate(random.spawn(1 + case.least_quiet_moves + case.quiet_moves)):
+        for _ in shift.run(setting):
+            pass
+        if quiet_moves < case.least_quiet_moves:
+            continue
+        reader, writer = Pipe(duplex=False)
+        fork = get_context("fork").Process(target=_branch, args=(shift, case, setting, luck, writer))
+        fork.start()
+        writer.close()
+        changes.append(reader.recv())
+        fork.join()
+    return changes
+
+
+def _branch(
+    shift: WatchedShift, case: Case, setting: Setting, luck: np.random.Generator, writer: Connection
+) -> None:
+    shift.jet.branch(luck)
+    watch(shift, change := Change(setting, case.step(setting, luck)))
+    writer.send(change)
+
+
 def count(case: Case, run: int, seed: int, every_look: bool) -> np.ndarray:
     """The idle moves of one shift, those with a false verdict on any metric and on each, and the seconds taken."""
-    started_s = time.process_time()
-    changes = play(case, run, seed, every_look=every_look, direct=True, sparing=not every_look)
+    started_s = sum(os.times()[:4])
+    if case.quiet_moves:
+        changes = first_moves(case, run, seed, every_look)
+    else:
+        changes = play(case, run, seed, every_look=every_look, direct=True, sparing=not every_look)
     wrong = [change.wrong for change in changes if is_idle(change)]
     by_metric = (sum(metric in it for it in wrong) for metric in METRICS)
-    return np.array([len(wrong), sum(map(bool, wrong)), *by_metric, time.process_time() - started_s])
+    return np.array([len(wrong), sum(map(bool, wrong)), *by_metric, sum(os.times()[:4]) - started_s])
 
 
 def runs_for(case: Case, moves: int) -> int:
@@ -81,12 +117,28 @@ def runs_for(case: Case, moves: int) -> int:
     for _ in range(shifts := 200):
         before = setting
         for _ in range(case.changes_a_run):
-            idle += is_idle(Change(before, before := case.step(before, random)))
-    return math.ceil(moves * shifts / idle)
+            idle += is_idle(Change(before, before := case.step(before, random))) * (1 + case.quiet_moves)
+    is_drawn = idle % shifts > 0  # Then a few more shifts make up for bad luck.
+    return math.ceil(moves * shifts / idle * (1.07 if is_drawn else 1))
+
+
+def upper_limit(moves: np.ndarray, false: np.ndarray) -> float:
+    """The one-sided 95% limit of the share of false verdicts, from each shift's counts.
+
+    It is Clopper and Pearson's. The moves of a shift share what it has learnt, so they count as fewer if the shifts
+    differ by more than chance.
+    """
+    total, share = moves.sum(), false.sum() / moves.sum()
+    if share == 1:
+        return 1.0
+    scatter = ((false - share * moves) ** 2).sum() * len(moves) / max(len(moves) - 1, 1)
+    worth = total / max(scatter / (total * share * (1 - share)), 1) if share else total
+    return float(beta.ppf(0.95, worth * share + 1, worth * (1 - share)))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.verdicts.false_verdicts")
+    parser.add_argument("numbers", nargs="*", type=int, help="the cases to play, in this order")
     parser.add_argument("--moves", type=int, default=1000, help="idle ones, for each jet and knob")
     parser.add_argument("--trace", type=Path, action="append", default=[], help="a run's hits")
     parser.add_argument("--only", default="", help="the cases whose name has a match of this expression")
@@ -99,6 +151,8 @@ def main() -> int:
     print(f"seed {options.seed}. False verdicts are also given by {' / '.join(METRICS)}.", flush=True)
     shard, shards = map(int, options.shard.split("/"))
     numbered = [it for it in enumerate(all_cases(options.trace)) if re.search(options.only, name_of(it[1]))]
+    if options.numbers:
+        numbered = [(number, dict(numbered)[number]) for number in options.numbers]
     warm_up()
     compile_kernels()
     play(
@@ -114,10 +168,13 @@ def main() -> int:
             for _, case in numbered[shard::shards]
         ]
         for (number, case), shifts in zip(numbered[shard::shards], jobs, strict=True):
-            moves, false, *by_metric, cpu_s = sum(shift.result() for shift in shifts).astype(int).tolist()
-            most, each = max(most, false / moves), "/".join(map(str, by_metric))
+            counts = np.array([shift.result() for shift in shifts])
+            moves, false, *by_metric, cpu_s = counts.sum(axis=0).astype(int).tolist()
+            limit, each = upper_limit(*counts.T[:2]), "/".join(map(str, by_metric))
+            most = max(most, limit)
             print(
-                f"{number:3} {false / moves:5.1%} {false:3} of {moves:4} {each:12} {cpu_s:4} s  {name_of(case)}",
+                f"{number:3} {false / moves:5.1%} (under {limit:5.1%}) {false:3} of {moves:4} {each:12}"
+                f" {cpu_s:4} s  {name_of(case)}",
                 flush=True,
             )
     return int(most > ALLOWED)

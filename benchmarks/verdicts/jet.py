@@ -104,6 +104,10 @@ class Jet:
         self.clock_s = self.habit_random.uniform(0, 100)
         self.flips = 0
 
+    def branch(self, random: np.random.Generator) -> None:
+        """Go on from the present state with other luck."""
+        self.random, self.slow_random, self.habit_random = random.spawn(3)
+
     def frames(self, setting: Setting, seconds: float) -> Frames:
         random, count = self.random, round(seconds * self.rate_hz)
         numbers = np.arange(count, dtype=np.int32)

@@ -64,14 +64,7 @@ def play(
     sparing: bool = False,
 ) -> list[Change]:
     """`direct` leaves out the fold, the scheduler and the hutch, if the case tests only the jet."""
-    random = np.random.default_rng([seed, run, *case.name.encode()])
-    shift_seed = int(random.integers(1 << 62))
-    if direct and case.tests_only_the_jet:
-        shift = DirectShift(shift_seed, case.rate_hz, every_look, case.declared_s)
-    else:
-        shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look, case.declared_s)
-    setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
-    shift.watching, shift.sparing = every_look, sparing
+    shift, setting, random = begin(case, run, seed, at_hutch, every_look, direct, sparing)
     for _ in range(1 + case.least_quiet_moves + run % (case.quiet_moves + 1)):
         for _ in shift.run(setting):
             pass
@@ -80,6 +73,20 @@ def play(
         changes.append(Change(setting, setting := case.step(setting, random)))
         watch(shift, changes[-1])
     return changes
+
+
+def begin(
+    case: Case, run: int, seed: int, at_hutch: bool, every_look: bool, direct: bool, sparing: bool
+) -> tuple[WatchedShift, Setting, np.random.Generator]:
+    """A shift that has had no stay yet, its first setting, and the generator for its moves."""
+    random = np.random.default_rng([seed, run, *case.name.encode()])
+    shift_seed = int(random.integers(1 << 62))
+    if direct and case.tests_only_the_jet:
+        shift = DirectShift(shift_seed, case.rate_hz, every_look, case.declared_s)
+    else:
+        shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look, case.declared_s)
+    shift.watching, shift.sparing = every_look, sparing
+    return shift, replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)]), random
 
 
 def watch(shift: WatchedShift, change: Change) -> None:

@@ -53,10 +53,18 @@ def test_the_chance_of_a_gain_does_not_count_every_feared_upset_as_likely(factor
 def test_the_first_swings_of_a_jet_that_a_move_has_made_rough_and_slow_seldom_get_a_verdict():
     """These are the eight of the first hundred shifts whose swings look most like a change."""
     case, runs = (
-        CASES["after 20 calm moves, the first to roughen and slow it"],
+        replace(CASES["after 20 calm moves, the first to roughen and slow it"], quiet_moves=0),
         (5, 18, 26, 29, 45, 54, 71, 77),
     )
     assert sum(bool(play(case, run, 904417, direct=True, sparing=True)[0].wrong) for run in runs) < 5
+
+
+@pytest.mark.parametrize("declared_s", [0.5, 3.0])
+def test_an_upset_that_holds_for_all_of_the_declared_time_gets_no_verdict(declared_s):
+    case = CASES["halved for 1 s"]
+    start = replace(case.start, upset_s=(declared_s, declared_s), seconds=declared_s + 3)
+    case = replace(case, start=start, declared_s=declared_s, hit_probs=(0.6, 0.08), changes_a_run=5)
+    assert not false_verdicts(case, runs=2)
 
 
 def test_a_slow_wander_that_starts_afresh_at_each_move_is_seldom_called_for_a_knob_without_a_wait():

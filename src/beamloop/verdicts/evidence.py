@@ -24,7 +24,7 @@ from beamloop.verdicts.counts.rates import hit_counts, yield_from
 from beamloop.verdicts.counts.stoppage import Stoppage
 from beamloop.verdicts.counts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.estimate import Standard
-from beamloop.verdicts.jet.beliefs import growth_of_fear, priors
+from beamloop.verdicts.jet.beliefs import priors
 from beamloop.verdicts.jet.levels import Levels, Noise, Stretch
 from beamloop.verdicts.jet.reversals import Jump, find_jumps, followed_up
 from beamloop.verdicts.jet.steps import SHORTEST_PART_S
@@ -151,8 +151,9 @@ def weigh(
     whole = Stretch(tallies, sent, hits, upset_shapes(ages_s), slice_s, dispersion)
     profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
     may_upset = bound.seconds > 0 or not earlier.watched_s  # Nothing is known of what began the first stay.
-    growth = growth_of_fear(size * slice_s - bound.wait_s)
-    before = priors(earlier.jet, earlier.index_rate, earlier.resolution, may_upset=may_upset, growth=growth)
+    before = priors(
+        earlier.jet, earlier.index_rate, earlier.resolution, may_upset=may_upset, age_s=size * slice_s
+    )
     places = {step.place for step in steps if step.place < size}
 
     # Until this slice the move may have done anything.

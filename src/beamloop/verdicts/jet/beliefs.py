@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from beamloop.verdicts.jet.upset import HEIGHTS, KIND_VARIANCES, Upsets
+from beamloop.verdicts.jet.upset import BRIEF_S, HEIGHTS, KIND_VARIANCES, Upsets
 from beamloop.verdicts.jet.wander import CRYSTALS, JET, SLOW_WANDER_S
 from beamloop.verdicts.mixture import Floats
 
@@ -22,12 +22,13 @@ ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what
 ROUGHER = 1.6
 # That the jet turns rough and slow. One that turns rough and stays fast soon shows that, and needs no fear.
 ROUGH_FEAR = 0.28
-# Most real changes are called soon after the wait, while a rough jet gets a new chance with each of its swings. So that
-# fear has doubled this long after the wait, and grows up to this factor.
-DOUBLED_FEAR_S, MOST_GROWTH = 5.0, 2.5
+# Most real changes are called early, while a rough jet gets a new chance with each of its swings. So that fear grows
+# with the stay's age: from the first of these times on, to double within the second, and up to this factor.
+ROUGH_GROWTH = BRIEF_S, 2.5, 8.0
 # A large, slow wander may start afresh at any move, as when a scan begins again. For minutes it looks like drift, which
 # carries on through a move. So where no rough jet is feared, such wander is feared this much more than it is believed.
 RESTART_FEAR, LARGE_WANDER = 12.0, 0.14
+RESTART_GROWTH = 0.0, 5.0, 2.5
 EXPECTED_SHARE = 0.002  # A real change comes with a rough jet this much less often than is feared.
 # While the noise is learnt, the weight of each kind of upset: after a move that may make one, and after any other.
 UPSET_WEIGHT, STRAY_UPSET_WEIGHT = 0.1, 0.003
@@ -95,18 +96,15 @@ class Prior(NamedTuple):
     habits: Floats = np.zeros(len(KIND_VARIANCES))
 
 
-def growth_of_fear(since_wait_s: float) -> float:
-    """The factor on the fear of a slow wander, this long after the end of the verdict's wait."""
-    return min(1 + (max(since_wait_s, 0.0) / DOUBLED_FEAR_S) ** 2, MOST_GROWTH)
-
-
 def priors(
-    memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool, growth: float = 1.0
+    memory: Memory, index_rate: Floats, resolution: Floats, *, may_upset: bool, age_s: float = 0.0
 ) -> list[Prior]:
     """For the three metrics, from the beliefs about their wander that the epoch before has left."""
     jet = JET.with_new_drift(memory.belief, min(memory.seconds, LONGEST_STAY_S) / NEW_DRIFT_S)
     beliefs = memory.habits * may_upset, jet, index_rate, resolution
     hits, *crystals = _priors(may_upset, *(belief.tobytes() for belief in beliefs))
+    from_s, doubled_s, most = ROUGH_GROWTH if may_upset else RESTART_GROWTH
+    growth = min(1 + (max(age_s - from_s, 0.0) / doubled_s) ** 2, most)
     return [hits._replace(feared=hits.expected + growth * (hits.feared - hits.expected)), *crystals]
 
 
