@@ -5,7 +5,6 @@ The large counts are in `benchmarks.verdicts`, whose model this uses.
 
 from dataclasses import replace
 from functools import cache
-from functools import cache
 
 import numpy as np
 import pytest
