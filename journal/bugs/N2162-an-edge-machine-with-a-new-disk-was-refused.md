@@ -12,6 +12,8 @@
 
 **Test.** `deploy/edge_disks::an_edge_machine_with_a_new_disk_rejoins_only_an_experiment_that_has_begun`.
 
-**What is left.** `up` still exits while no store node answers. The shipped service then tries again every 2 s.
-
 **Rank.** 2
+
+**Second fix.** `up` now asks every node of the hutch, and its refusal says to start the other machines first. So it exits only where an
+edge node with an empty disk could not have learnt its experiment either. Waiting instead would hide the refusal from whoever starts a new
+cluster's edge machine first. The shipped service tries again every 2 s.

@@ -14,4 +14,10 @@
 
 **Cost.** A trial that gives one machine several names gets the note `one disk`.
 
-**What is left.** A server that is mounted under two names is taken for two. `up` refuses only what one machine can see. The archive's nodes are not compared across machines.
+**Second fix.** A file server is also known by the address at which it was mounted. Archive machines without a rack count as one place if
+they use one server, so the edge keeps its pixels and the alarm `racks` says why.
+`test_archive_machines_on_one_file_server_under_two_names_hold_one_copy` shows both. The cost is that an archive on one shared file system
+lets the edge trim nothing until its nodes are given different racks.
+
+**What is left.** A server with two names and two addresses is taken for two, as is an archive machine under two names. `up` refuses only
+what one machine can see.

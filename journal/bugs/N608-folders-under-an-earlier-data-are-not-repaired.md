@@ -1,6 +1,6 @@
 # N608: Folders under an earlier `data` or name are not repaired
 
-**State.** Open.
+**State.** Open only for a `data` that 0.5.0 left far away.
 
 **Found by.** A model that gathered the known bugs by reading.
 
@@ -24,10 +24,12 @@ On real processes, with the note removed, `retire` called a node safe after a mo
 **Second fix.** A renamed node now looks after the folders of the node that had its address, unless a present node has that name. So they are scrubbed, counted and copied.
 `an_experiment_under_a_nodes_earlier_name_is_repaired` was an expected failure that no fix could have passed, since it also asked for the frames of the two disks that it had destroyed. It now asks for all that the renamed node holds.
 
-**Left.** A renamed node takes no copies of those experiments, whose lists have its address under the old name: `a_renamed_node_takes_copies_of_an_earlier_experiment` is an expected failure. That matters with only two nodes.
-A `data` that 0.5.0 left somewhere else is named by nothing on the machine, so `retire`
+**Left.** A `data` that 0.5.0 left somewhere else is named by nothing on the machine, so `retire`
 still says which folders it covered. `a_data_folder_that_nothing_has_noted_is_found_further_away` fails without the wider search, and is an
 expected failure where two parts differ. Nor is a folder found in which `up` never ran, since it has no kept cluster file. Only a walk of
 every mounted file system could find all, which was not built: it has no bound on a facility's storage.
 Linking what is only found nearby was dropped: in a rolling upgrade, repair would give the nodes of
 0.5.0 new folders, which would then hide their own.
+
+**Third fix.** A renamed node now takes copies of those experiments under its earlier name, even on an empty disk.
+`a_renamed_node_takes_copies_of_an_earlier_experiment` was an expected failure. It now also loses the whole experiment's folder.

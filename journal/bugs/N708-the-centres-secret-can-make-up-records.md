@@ -1,6 +1,6 @@
 # N708: The centre's secret can make up some records
 
-**State.** Open.
+**State.** Open, but fixed for a change of secret.
 
 **Found by.** A model that gathered the known bugs by reading.
 
@@ -18,5 +18,9 @@ a forged one. [2.28](2.28-centre-adds-frames.md) has an earlier attempt.
 
 **Cost.** None.
 
-**Left to try.** Keep the old secret, only to check old signatures. That does not help where it was changed because it had leaked. Outcomes
-could only be checked by indexing again.
+**Fix for a change of secret.** The operator keeps the old secret in `earlier.secret`, which admits nobody. Edge nodes check old frames
+with it, and endorse no stream that it has marked. Adding to such a stream then takes both the old hutch's secret and the new centre's.
+`control/foreign_batches::after_a_change_of_secret_true_frames_come_back_and_made_up_ones_do_not` shows it. It costs one more HMAC for each
+earlier secret and old batch that comes back.
+
+**Left.** Streams from before 0.4, and `trust-archive`. Outcomes could only be checked by indexing again.

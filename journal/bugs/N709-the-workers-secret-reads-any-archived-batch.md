@@ -1,17 +1,18 @@
 # N709: The workers secret reads any archived batch
 
-**State.** Open.
+**State.** Fixed for reading.
 
 **Found by.** A model that gathered the known bugs by reading.
 
-**How it showed.** It lies on every batch node, and gives any batch of frames whose id its holder knows. They can also return made-up
-outcomes and intensities.
+**How it showed.** It lies on every batch node, and gave any batch of frames whose id its holder knew.
 
 **Cause.** Workers fetch pixels straight from the archive, since brokers could not carry them.
 
-**Fix.** None was built. It needs a new feature: the broker would sign each job's list, and the archive serve only that. Whoever does the
-work can always lie about its result.
+**Fix.** A broker adds a ticket to each job: an HMAC of its batch and rows, with the centre's secret. From stored format 4 on, the archive
+serves nothing without one.
 
-**Test.** `control/foreign_batches::the_archive_gives_a_worker_only_the_frames_of_its_jobs` is an expected failure.
+**Test.** `control/foreign_batches::the_archive_gives_a_worker_only_the_frames_of_its_jobs`.
 
-**Cost.** None.
+**Cost.** One HMAC for each batch of a job, at the broker and the archive. Brokers and workers of 0.7.0 merge nothing in that format.
+
+**Left.** Whoever has the secret can offer to work, is then given frames, and can lie about the result. No secret can prevent that.

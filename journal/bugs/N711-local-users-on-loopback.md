@@ -1,6 +1,6 @@
 # N711: Other users of the machine, on loopback
 
-**State.** Fixed for `beamloop up`, but for etcd's own connections.
+**State.** Fixed, but for etcd's own connections.
 
 **Found by.** A model that gathered the known bugs by reading.
 
@@ -14,7 +14,7 @@ user too, unless it is root, who may work on anybody's cluster.
 
 **Test.** `api/guard::on_loopback_whoever_is_not_known_as_the_owner_needs_a_token` and
 `net/own_user::nothing_is_sent_to_a_port_that_another_user_has_taken` fail without the fixes. The second stands in for the kernel's answer,
-and was not run with two real users. `net/ranks::without_credentials_nobody_unknown_is_admitted` is an expected failure.
+and was not run with two real users.
 
 **Cost.** A scraper or viewer that runs as another local user needs `view.token`. Without credentials, each connection asks the kernel once
 more.
@@ -26,5 +26,10 @@ root's processes now check whose port they have reached as well. They accept roo
 **What failed, or was not chosen.** Refusing everybody on such a kernel refuses the cluster's own nodes too. Making credentials on every kernel would lock out a gateway that was
 started before `up`, part the nodes of one machine that run from different folders, and turn on TLS for clusters that work today.
 
-**Left.** It concerns only clusters whose file names no credentials. On a kernel that names no user, `demo`, `replay`, drills and nodes that are started without `up` admit everybody. That is
-the expected failure. On other kernels, etcd does not check whose port it reaches.
+**Third fix.** On a kernel that names no user, a cluster without credentials now uses `~/.beamloop-secret` for its opening proofs, and its
+API takes a token that follows from that. So `demo`, `replay`, drills and lone nodes admit no other user. etcd's own members need credentials
+there, which `up` makes. `net/ranks::without_credentials_nobody_unknown_is_admitted` and
+`api/guard::without_credentials_or_the_kernels_word_only_the_owners_client_can_steer` stand in for the kernel's answers. The cost is that
+the demo's dashboard asks for the token, which the demo prints.
+
+**Left.** Without credentials, etcd does not check whose port it reaches.

@@ -12,4 +12,7 @@
 
 **Test.** `test_a_ledger_takes_no_report_in_the_name_of_an_edge_node` in `tests/archive/`. The finder's case passes on real processes.
 
-**Cost and limits.** The centre's secret can still report in the name of a broker or an archive node.
+**Cost.** None.
+
+**Second fix.** From stored format 4 on, a ledger that has `archive.secret` takes an archive node's report only with a proof of it.
+`test_the_centres_secret_cannot_report_for_a_dead_archive_node` shows that. The centre's secret is the brokers' own, so it still reports for them.

@@ -103,6 +103,27 @@ def test_a_recovery_that_starts_with_the_link_down_waits_for_the_archive(stamped
     site.world.run(story())
 
 
+@pytest.mark.parametrize("restarted", [EDGES[:2], EDGES], ids=["one edge node ran on", "a cold start"])
+def test_a_series_needs_the_store_only_after_a_cold_start(restarted):
+    site = Site()
+    site.instrument.edges = site.cluster.nodes("edge")
+
+    async def story():
+        await site.take_a_run()
+        for name in *restarted, *(others := [it for it in HUTCH if it not in EDGES]):
+            site.world.kill(name)
+        site.up(*restarted)
+        await asyncio.sleep(2)
+        site.arm()
+        await asyncio.sleep(10)
+        assert (site.run_given is None) == (restarted == EDGES)
+        site.up(*others)
+        await asyncio.sleep(10)
+        assert site.run_given > 1
+
+    site.world.run(story())
+
+
 OTHER_PAST = pytest.mark.xfail(strict=True, reason="The hutch has gone on, and the map holds only one past.")
 
 

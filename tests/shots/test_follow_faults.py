@@ -11,7 +11,7 @@ import pytest
 
 from beamloop.adapters.export.closed_parts import WRITTEN, ClosedParts
 from beamloop.adapters.export.part_command import PartCommand
-from beamloop.sim.scenario import Sample, Scenario
+from beamloop.sim.scenario import Event, Sample, Scenario
 from beamloop.storage.batchset import BatchSet
 from tests.api.support import wait_until
 from tests.shots.rig import Rig
@@ -47,8 +47,8 @@ asyncio.run(PartCommand(ClosedParts(pathlib.Path(sys.argv[1])), sys.argv[2:]).fi
 """
 
 
-def rig_in(folder):
-    return Rig(folder, Scenario(sample=Sample(hit_prob=0.3)), {"x_um": "float"}, edge=2)
+def rig_in(folder, *events):
+    return Rig(folder, Scenario(sample=Sample(hit_prob=0.3), event=events), {"x_um": "float"}, edge=2)
 
 
 def send(rig, first, end):
@@ -87,9 +87,9 @@ def damage_both_copies(folder):
 
 
 @pytest.mark.system
-@pytest.mark.parametrize("ledger_knows", [False, True])
-def test_it_fails_if_both_copies_of_some_hits_are_damaged(tmp_path, ledger_knows):
-    with rig_in(tmp_path) as rig:
+@pytest.mark.parametrize(("ledger_knows", "has_ice"), [(False, False), (True, False), (False, True)])
+def test_it_fails_if_both_copies_of_some_hits_are_damaged(tmp_path, ledger_knows, has_ice):
+    with rig_in(tmp_path, *[Event(kind="ice", frame_prob=0.5, hit_factor=1.0)] * has_ice) as rig:
         hits = send(rig, 0, 400)
         rig.settled()
         if ledger_knows:
@@ -108,7 +108,7 @@ def test_it_fails_if_both_copies_of_some_hits_are_damaged(tmp_path, ledger_knows
         damage_both_copies(tmp_path)
     for _ in range(2):  # The second time, the nodes may no longer list those batches.
         done = subprocess.run(rig.command("export", "--follow"), cwd=tmp_path, capture_output=True, text=True)
-        assert 0 < len(frames_in(tmp_path / "export/parts")) < len(hits)
+        assert set() < {*frames_in(tmp_path / "export/parts")} & {*hits} < {*hits}
         assert done.returncode and "all its hits" not in done.stdout and "Traceback" not in done.stderr
 
 

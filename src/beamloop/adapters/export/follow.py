@@ -7,7 +7,7 @@ silent, is simply in a later part.
 import asyncio
 import math
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import closing
 from itertools import groupby
 from pathlib import Path
@@ -25,10 +25,11 @@ from beamloop.adapters.export.ownership import claim_folder
 from beamloop.adapters.export.part_command import PartCommand
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.render import DISPUTED
+from beamloop.adapters.export.run import PART_FRAMES, of_forgotten_archives
 from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Found, Source
-from beamloop.adapters.parts import NO_EPOCH, Part, ended_epoch, unplaced_part
-from beamloop.adapters.snapshot import Snapshot, open_cluster, read_again
+from beamloop.adapters.parts import NO_EPOCH, Part, ended_epoch, ended_epochs, parts_of, unplaced_part
+from beamloop.adapters.snapshot import Snapshot, forgotten_archives, open_cluster, read_again
 from beamloop.adapters.unplaced import Stretch
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.model.records import BatchId, Kind, RowFlag, Table
@@ -141,10 +142,24 @@ class _Follower:
             trouble = await self._turn(0.0)
         if trouble or len(self._waiting):
             raise BeamloopError(f"{trouble or 'Some hits could not be read.'} Export again.")
-        if lacks := list(self._lacks()):
+        if forgotten := await forgotten_archives(self._snapshot):
+            raise BeamloopError(f"The parts lack {of_forgotten_archives(forgotten)}")
+        if lacks := [*self._lacking_hits()] or [it async for it in self._lacking_frames()]:
             raise BeamloopError(f"The parts lack hits that no node could give: {'; '.join(lacks)}.")
 
-    def _lacks(self) -> Iterator[str]:
+    async def _lacking_frames(self) -> AsyncIterator[str]:
+        """Published hits leave out those that were screened, so they alone could not show every lack."""
+        results = self._snapshot.results
+        with closing(Source(self._snapshot)) as source:
+            await source.ask_all_nodes()
+            for epoch in (it for it in ended_epochs(source.map, results) if it.number in results):
+                frames = 0
+                for part in parts_of(epoch, PART_FRAMES):
+                    frames += (await source.find(part, await source.locate(part))).n_frames
+                if frames < (included := results[epoch.number].edge.coverage.included):
+                    yield f"epoch {epoch.number} has the hits of {frames:,} of {included:,} frames"
+
+    def _lacking_hits(self) -> Iterator[str]:
         """The nodes no longer list a batch that they have found to be damaged, so only the results know of it."""
         for run, results in groupby(self._snapshot.results.values(), lambda result: result.run):
             frames = np.sort(self.parts.hits_among(run, -sys.maxsize, sys.maxsize)["frame"])

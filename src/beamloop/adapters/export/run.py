@@ -122,12 +122,16 @@ async def export(
             )
         asked = _Asked(numbers, run, pixels, progress, without, nxmx, sensor)
         exported = await _export_past(snapshot, folder, asked, before)
-        if unread := " and ".join(it for it in forgotten if it not in without):
-            raise BeamloopError(
-                f"The files in {folder} lack any hits that only {unread} hold, since the hutch's folders are from "
-                "before those were added. Start the hutch with the link up, and export again."
-            )
+        if unread := [it for it in forgotten if it not in without]:
+            raise BeamloopError(f"The files in {folder} lack {of_forgotten_archives(unread)}")
         return exported._replace(other_pasts=await _export_other_pasts(snapshot, folder, asked))
+
+
+def of_forgotten_archives(names: Sequence[str]) -> str:
+    return (
+        f"any hits that only {' and '.join(names)} hold, since the hutch's folders are from before those were added. "
+        "Start the hutch with the link up, and export again."
+    )
 
 
 async def export_near_misses(
