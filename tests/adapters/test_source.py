@@ -230,6 +230,19 @@ def test_a_stop_whose_function_fails_is_refused_once_the_other_knobs_are_stopped
     assert stopped.is_set()
 
 
+def test_a_stop_that_one_knob_has_failed_is_not_repeated_to_those_that_obeyed():
+    knobs, calls = {"jet_um": KnobConfig((-9, 9)), "x_um": KnobConfig((-9, 9))}, []
+    functions = {"jet_um": (float, print, [].pop), "x_um": (float, print, lambda: calls.append(command))}
+    plain = PlainKnobs(InstrumentConfig("a:1", "a:1", knobs), functions)
+    for command in "halt for a", "halt for a", "a", "b", "move", "b":
+        if command == "move":
+            plain.move(command, {"x_um": 1.0})
+            continue
+        with pytest.raises(Refused, match="stops jet_um has failed"):
+            plain.stop(command)
+    assert calls == ["halt for a", "b", "b"]
+
+
 def test_a_stop_is_refused_while_a_knob_that_cannot_be_stopped_is_moving():
     arrived = threading.Event()
     knobs = PlainKnobs(INSTRUMENT, {"jet_um": (float, lambda _: arrived.wait())})

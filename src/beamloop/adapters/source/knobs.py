@@ -5,19 +5,20 @@ import logging
 import math
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from numbers import Real
 from typing import Any, NamedTuple, NoReturn
 
 from beamloop.config.instrument import InstrumentConfig, same_position
-from beamloop.control.instrument import KnobReading, Setting
+from beamloop.control.instrument import HALT_PREFIX, KnobReading, Setting
 from beamloop.errors import InputError, Refused
 
 log = logging.getLogger(__name__)
 
 WATCH_EVERY_S, LONGEST_UNSEEN_S = 0.05, 1.0
+STOPS_KEPT = 64
 
 
 class _Functions(NamedTuple):
@@ -49,6 +50,8 @@ class PlainKnobs:
         self._positions: Setting = {}  # Where each knob was last seen to have moved to.
         self._moves = Counter[str]()
         self._setting: dict[str, threading.Thread] = {}
+        # By knob: the newest stops that it has obeyed. One that another knob has failed comes again.
+        self._obeyed = {name: deque[str]([], STOPS_KEPT) for name in functions}
         self._now, self._seen_at, self._has_moved = now, math.inf, False
 
     def read(self) -> KnobReading:
@@ -83,6 +86,7 @@ class PlainKnobs:
             raise Refused(f"The function that sets {busy[0]} has not returned from an earlier move.")
         for name, target in targets.items():
             self._moves[name] += 1
+            self._obeyed[name].clear()
             self._setting[name] = threading.Thread(target=self._set, args=(name, target), daemon=True)
             self._setting[name].start()
 
@@ -90,11 +94,12 @@ class PlainKnobs:
         self.stop_knobs(command, self._functions)
 
     def stop_knobs(self, command: str, knobs: Collection[str]) -> None:
-        failures = []
-        for name in sorted(self._functions.keys() & knobs):
+        failures, command = [], command.removeprefix(HALT_PREFIX)
+        for name in sorted(it for it in self._functions.keys() & knobs if command not in self._obeyed[it]):
             try:
                 if stop := self._functions[name].stop:
                     stop()
+                    self._obeyed[name].append(command)
                 elif name in self._setting and self._setting[name].is_alive():
                     failures.append(f"The knob {name} has no function that stops it, so its move goes on.")
             except Exception as error:  # The others must still be stopped.
