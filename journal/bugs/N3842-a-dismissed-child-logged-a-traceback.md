@@ -15,3 +15,6 @@
 **Test.** `tests/net/test_children.py`.
 
 **Cost.** None.
+
+**Second fix.** The next upgrade showed the same signal arriving within an import of SciPy, which made an `ImportError` of it. A child that has been
+dismissed now prints no error at all.

@@ -149,7 +149,10 @@ def serve(answer: Callable[[Iterator[Request], Callable[[bytes], None]], None], 
         threading.Thread(target=_end_with_the_parent, args=[requests], daemon=True).start()
         answer(_read(requests), reply)
     except Exception as error:
-        if not isinstance(error, BeamloopError):
+        is_dismissed = (
+            signal.getsignal(signal.SIGINT) == signal.SIG_IGN
+        )  # A library may make any error of that.
+        if not (is_dismissed or isinstance(error, BeamloopError)):
             traceback.print_exc()
         reply((str(error) if isinstance(error, BeamloopError) else repr(error)).encode(), _ERROR)
     finally:

@@ -4,7 +4,6 @@ A thread cannot be stopped. So one that hangs takes no other's place, and does n
 """
 
 import os
-import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -12,6 +11,7 @@ from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from beamloop.net.scheduling import run_in_bulk
+from beamloop.net.threads import start_thread
 
 T = TypeVar("T")
 
@@ -26,7 +26,7 @@ def compute(function: Callable[..., T], *arguments: Any) -> Future[T]:
     try:
         tasks = _idle.pop()
     except IndexError:
-        threading.Thread(target=_work, args=[tasks := _Tasks()], name="compute", daemon=True).start()
+        start_thread("compute", partial(_work, tasks := _Tasks()))
     future = Future[T]()
     future.set_running_or_notify_cancel()
     tasks.put((future, partial(function, *arguments)))

@@ -6,7 +6,6 @@ it has finished on another eventfd, which the loop watches. Nothing else passes 
 
 import asyncio
 import os
-import threading
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -17,6 +16,7 @@ import numpy as np
 
 from beamloop.net import compiled
 from beamloop.net.scheduling import note_device_time
+from beamloop.net.threads import start_thread
 
 RING_CALLS = 32  # A worker can be given one fewer at a time.
 # The words of a call: the address of its loop, what that returned, and how long it waited for a disk. Its own follow.
@@ -77,7 +77,7 @@ class Worker:
             undo.callback(os.close, self._wake)
             self._done = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
             undo.callback(os.close, self._done)
-            threading.Thread(target=self._work, args=[at_end], name=name, daemon=True).start()
+            start_thread(name, lambda: self._work(at_end))
             undo.pop_all()
 
     def __len__(self) -> int:

@@ -16,6 +16,7 @@ from contextlib import closing, suppress
 
 from beamloop.net import wire
 from beamloop.net.seal import Seal
+from beamloop.net.threads import start_thread
 from beamloop.net.transport import pumps
 from beamloop.net.transport.sockets import AT_ONCE_BYTES, FRAME_BUFFER_BYTES, send_at_once
 from beamloop.net.transport.stream import StreamConnection
@@ -40,7 +41,11 @@ class SendingConnection(StreamConnection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        threading.Thread(target=self._write, name=f"write {self._peer}", daemon=True).start()
+        try:
+            start_thread(f"write {self._peer}", self._write)
+        except RuntimeError as error:  # The lane dials again.
+            self._socket.close()
+            self._fail(f"{self._peer}: {error}")
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
         if self._unsent_bytes > wire.MAX_UNSENT_BYTES:
