@@ -18,7 +18,8 @@ These were weighed on paper. Only the last was built.
 | **Each API process works it out once a second, from the nodes' health and the published results** | Chosen. It needs no new message, and goes on without the store and the ledger |
 
 So the nodes' alarms and the results' warnings remain, as the documented fields and as the list's raw material. The page, `status`, `watch` and the PV no longer show them
-by themselves. The catalogue sorts them by their first words. A sentence that it does not know still shows, as a warning from a node or a remark from a result.
+by themselves. At first the catalogue sorted them by their first words. That [went wrong](bugs/N3942-alarms-were-read-by-patterns.md), so alarms now carry a code, and the API still tells causes from effects.
+A code that it does not know shows as a warning from a node, or a remark from a result.
 
 ## Holding still
 
