@@ -10,8 +10,11 @@ from beamloop.api.conditions import past
 from beamloop.api.conditions.answers import loss_text
 from beamloop.api.conditions.documents import Event, Loss
 from beamloop.api.documents import NodeReport
+from beamloop.api.feed import Feed
+from beamloop.api.result_index import ResultIndex
 from beamloop.control.agent.counter.counting import NOTHING_SAVED
 from beamloop.control.store import open_store
+from beamloop.ledger.publishing import published
 from beamloop.model.results import Coverage, Window
 from beamloop.net.restarts import Restart
 from tests.api.night import CLUSTER, RATE_HZ, Night
@@ -245,6 +248,29 @@ def test_the_loss_is_told_although_the_alarm_of_a_dark_lane_stands_still():
         await lose(night, 10, included=60)
         await asyncio.sleep(20)
         assert await losses(night) == [Loss(400, 0)] and await night.codes() == ["frames_missing"]
+
+    night.run(story)
+
+
+def test_late_frames_make_good_the_loss_of_an_epoch_that_has_left_the_store(monkeypatch):
+    night, old = Night(), ResultIndex()
+    old.take(published.result_key(0), msgspec.msgpack.encode(make_result(10**6)))
+
+    async def some(_):
+        return old
+
+    async def story():
+        await lose(night, 5)
+        await asyncio.sleep(10)
+        night.move()
+        await asyncio.sleep(10)
+        assert await losses(night) == [Loss(500, 0)]
+        monkeypatch.setattr(Feed, "some", staticmethod(some))
+        monkeypatch.setattr(
+            Feed, "head", property(lambda it: replace(it._head, old_before=1, old_version=10**6))
+        )
+        await asyncio.sleep(10)
+        assert await losses(night) == [Loss(0, 0)]
 
     night.run(story)
 

@@ -48,23 +48,31 @@ class Gaps:
 
     def follow(self, current: Result) -> list[Gap]:
         """Returns the gaps that are new or have changed, in order."""
-        news: list[Gap] = []
-        for number in sorted(self._recent.above(self._version, range(current.epoch + 1))):
-            if not (stored := self._recent.stored(number)):
-                continue
-            result, known = decode_result(stored), self._epochs.get(number)
-            gaps, edge = known.gaps if known else [], result.edge
-            if edge.missing != (known.missing if known else 0):
-                # Frames go missing in order, so only late ones change any gap but the last.
-                kept = gaps[:-1] if known and edge.missing > known.missing else []
-                news += (found := list(self._gaps_after(kept, result)))
-                gaps = kept + found
-            if edge.pixels.lost and not (known and known.hits_without_pixels):
-                end = frontier(result)[1]
-                news.append(self._gap(result, end - 1, end, 0))
-            self._epochs[number] = _Epoch(result.run, edge.missing, edge.pixels.lost, result.leap, gaps)
+        numbers = sorted(self._recent.above(self._version, range(current.epoch + 1)))
         self._version = current.version
+        return [gap for number in numbers for gap in self.take(self._recent, number)]
+
+    def take(self, results: ResultIndex, number: int) -> list[Gap]:
+        """Takes in one epoch's result, and returns its gaps that are new or have changed."""
+        if not (stored := results.stored(number)):
+            return []
+        result, known = decode_result(stored), self._epochs.get(number)
+        gaps, edge, news = known.gaps if known else [], result.edge, list[Gap]()
+        if edge.missing != (known.missing if known else 0):
+            # Frames go missing in order, so only late ones change any gap but the last.
+            kept = gaps[:-1] if known and edge.missing > known.missing else []
+            news = list(self._gaps_after(kept, result, results))
+            gaps = kept + news
+        if edge.pixels.lost and not (known and known.hits_without_pixels):
+            end = frontier(result)[1]
+            news.append(self._gap(result, end - 1, end, 0))
+        self._epochs[number] = _Epoch(result.run, edge.missing, edge.pixels.lost, result.leap, gaps)
         return news
+
+    def with_losses_before(self, end: int) -> list[int]:
+        return sorted(
+            n for n, it in self._epochs.items() if n < end and (it.missing or it.hits_without_pixels)
+        )
 
     def run_at(self, place: Place) -> int | None:
         """None if the epoch had left the control store before this process started, or is yet to come."""
@@ -107,7 +115,9 @@ class Gaps:
             result = decode_result(stored)
             if result.edge.coverage.included == result.edge.coverage.captured:
                 continue
-            windows = self._windows_from(start[1] if number == start[0] else result.first_frame, result)
+            windows = self._windows_from(
+                start[1] if number == start[0] else result.first_frame, result, self._recent
+            )
             reached = number, windows[-1].end_frame if windows else result.first_frame
             if reached < min(end, frontier(result)) or any(
                 it.edge.included < it.edge.captured for it in windows if (number, it.first_frame) < end
@@ -115,11 +125,11 @@ class Gaps:
                 return False
         return True
 
-    def _gaps_after(self, kept: list[Gap], result: Result) -> Iterator[Gap]:
+    def _gaps_after(self, kept: list[Gap], result: Result, results: ResultIndex) -> Iterator[Gap]:
         """The missing frames are the oldest of those that are absent. The others are still awaited."""
         left = result.edge.missing - sum(it.frames for it in kept)
         reached = kept[-1].end[1] if kept else result.first_frame
-        for window in self._windows_from(reached, result):
+        for window in self._windows_from(reached, result, results):
             if frames := min(window.edge.captured - window.edge.included, left):
                 yield self._gap(result, window.first_frame, window.end_frame, frames)
             left, reached = left - frames, window.end_frame
@@ -130,6 +140,6 @@ class Gaps:
         unix_s = unix_time_of(result.frame_times, first, result.rate_hz or self._rate_hz)
         return Gap((result.epoch, first), (result.epoch, end), frames, unix_s)
 
-    def _windows_from(self, frame: int, result: Result) -> list[Window]:
+    def _windows_from(self, frame: int, result: Result, results: ResultIndex) -> list[Window]:
         count = max(frontier(result)[1] - frame, 0) // Grid.at(self._rate_hz).window_frames + 1
-        return [it for it in self._recent.windows(result.epoch, count) if it.end_frame > frame]
+        return [it for it in results.windows(result.epoch, count) if it.end_frame > frame]

@@ -42,6 +42,7 @@ NOTICED_WITHIN_LOOKS = 8  # Frames may have been lost for so long before a condi
 WINDOWS_READ = 64
 STARTING_S = 10.0
 PAST_SHOWN = 20
+OLD_LOSSES_EVERY_S, MOST_OLD_LOSSES = 5.0, 100
 
 _LOG_LEVELS = {"info": logging.INFO, "warning": logging.WARNING, "critical": logging.ERROR}
 
@@ -101,6 +102,7 @@ class Watcher:
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.past.run())
+            tasks.create_task(self._follow_old_losses())
             while True:
                 began_s = self._host.now()
                 with suppress(BeamloopError):
@@ -109,6 +111,19 @@ class Watcher:
                     if look.is_fresh or len(self._trend) > 1:
                         self._take(look)
                 await asyncio.sleep(began_s + LOOK_EVERY_S - self._host.now())
+
+    async def _follow_old_losses(self) -> NoReturn:
+        """Late frames may make good the loss of an epoch that has left the control store."""
+        version = None
+        while True:
+            await asyncio.sleep(OLD_LOSSES_EVERY_S)
+            with suppress(BeamloopError):
+                if (head := self._feed.head).old_version != version:
+                    numbers = self._gaps.with_losses_before(head.old_before)[-MOST_OLD_LOSSES:]
+                    results = await self._feed.some(numbers)
+                    for number in numbers:
+                        self._gaps.take(results, number)
+                    version = head.old_version
 
     def _look(self, nodes: Sequence[NodeReport], result: Result | None) -> Look:
         saved = self._trend[-1].saved if self._trend else 0.0
