@@ -14,7 +14,7 @@ Three things keep the cost down:
 
 - An edge node notes a frame when its record arrives, and not when it is synced. So a slow disk lengthens no transition.
 - While the watermark waits, the agent asks every 40 ms, and every 20 ms once a command is accepted.
-- A command ends the epoch just after a new frame has been found, and waits up to 0.3 s for one. So a lane's period does not add to the transition.
+- A command ends the epoch within 60 ms of a frame's arrival, and waits up to 0.3 s for one. So a lane's period adds no more than that. With 30 ms, moves were too late for the test of a handover.
 
 **Why no cheaper rule is right.** Until a knob moves, the agent sees the same in two cases: a paused detector whose counter counts on, and a sound one whose lanes are behind. Later frames could tell them apart only by `time_s`, and that is
 what fails in N3642. So a frame that no node had before the move cannot be given the old setting.
@@ -25,10 +25,10 @@ what fails in N3642. So a frame that no node had before the move cannot be given
 
 | | Before | A lane that saves every 5 ms | Every 50 ms |
 |---|---|---|---|
-| The watermark trails the detector | 47, 62 | 38, 74 | 55, 109 |
-| Settled frames in a command's transition | 23, 28 | 22, 34 | 30, 34 |
-| The same, for a turn by hand | 53, 62 | 36, 52 | 54, 82 |
-| From a command to its motion | 15, 17 | 14, 18 | 29, 58 |
+| The watermark trails the detector | 47, 62 | 38, 74 | 60, 112 |
+| Settled frames in a command's transition | 23, 28 | 22, 34 | 46, 68 |
+| The same, for a turn by hand | 53, 62 | 36, 52 | 67, 115 |
+| From a command to its motion | 15, 17 | 14, 18 | 15, 18 |
 
 On real processes, N3115's case with syncs of 110 ms gives transitions of 0.03 to 0.05 s. The drill `quick` passes at 2,500 frames/s on six shared cores. The price lies elsewhere:
 

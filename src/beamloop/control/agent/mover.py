@@ -90,8 +90,8 @@ class Mover:
                 await self._end_epoch(patient=bool(order.targets))
                 continue
             try:
-                await self._carry_out(order)
-                sequencer.on_ordered(order, "", self._host.now())
+                if await self._carry_out(order):
+                    sequencer.on_ordered(order, "", self._host.now())
             except Refused as error:
                 if sequencer.head.retuning:
                     await self._end_epoch(patient=True)
@@ -199,10 +199,11 @@ class Mover:
         while sequencer.steady and not sequencer.caught_up(now()) and now() < until:
             await asyncio.sleep(CATCH_UP_POLL_S)
 
-    async def _carry_out(self, order: Order) -> None:
+    async def _carry_out(self, order: Order) -> bool:
+        """Returns False if it must first be seen whether the order is still due."""
         head = self._sequencer.head
         if head.move_withheld and head.calls_off_move():
-            return  # No motor has heard of it, so a stop could only halt somebody else's.
+            return True  # No motor has heard of it, so a stop could only halt somebody else's.
         if not order.targets:
             await self._stop(order)
         elif order.targets.keys() & REDUCTION_KNOBS:
@@ -216,8 +217,9 @@ class Mover:
                 head.move_withheld = False
                 self._sequencer.on_head_changed(self._host.now())
                 await self._committer.flush()
-                raise Unreachable("It may have been stopped or become overdue during that commit.")
+                return False  # It may have been stopped or become overdue during that commit.
             await self._devices.move(self._lease.term, order, partial(self._confirm_leadership, order))
+        return True
 
     async def _stop(self, order: Order) -> None:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""

@@ -37,8 +37,7 @@ from beamloop.model.epochs import Epoch
 CONFIRMED_WITHIN_S = 0.3  # Of the last reading that held no series back.
 TIMED_WITHIN_S = 1.0  # A slower reading could pass for a pause of the detector, so it measures no rate.
 LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
-# Two beats, and one question to the edge nodes. What the watermark trails by goes to the next transition.
-NEW_COUNT_S, NEW_FRAME_S = 0.06, 0.03
+CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
 SAVED_WITHIN_S = 1.5  # After the counter's last rise, the watermark waits so long for a saved frame.
 NOTHING_SAVED_S = 3.0  # The agent raises an alarm once counted frames have waited so long for a saved one.
 LONGEST_WAIT_S = 60.0  # Then they go to a transition. Lanes that come back sooner cost no frame its setting.
@@ -136,8 +135,8 @@ class Counting:
     def has_caught_up(self, time: float) -> bool:
         """Whether the count and the saved frame that the watermark rests on were both new at this time."""
         is_held = self.awaits_saved_frame and self.newest_saved >= 0
-        is_old = is_held and time - self._saved.passed_at > NEW_FRAME_S
-        return time - self._timeline.counts.passed_at <= NEW_COUNT_S and not is_old
+        saved_at = self._saved.passed_at if is_held else math.inf
+        return time - min(self._timeline.counts.passed_at, saved_at) <= CAUGHT_UP_S
 
     def unread_s(self, now: float) -> float:
         return now - self._counted_at
