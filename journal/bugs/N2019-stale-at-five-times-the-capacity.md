@@ -41,5 +41,10 @@ The case is still stale, for 62% of the time at twice the capacity and 96% at fi
 **With [judging in a second process](../judging-in-a-second-process.md),** one run on a busy host was stale for 16% of the time at twice the capacity, and 91% at five times. Every count was right.
 The ledger has other cores than the lanes in this case. At five times the lanes saved 3,021 frames a second, against 5,324 at their capacity, and results were 1.9 s old in the median.
 
-**Test.** `tests/edge/test_overload.py::test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared`, and
+**A trace of that case** gave the rest. At five times, the lane with 80% of the frames got half a core like the other, and saved 8% of its frames, so it was at twelve times its own capacity.
+Its event loop took 0.35 of that half, and even its quickest tenth of the saved frames waited 0.9 s. The newest stretch that was mostly saved was 1.4 s old at the lanes, so the ledger adds little.
+Twelve times is also where virtual time fails, with 83% of the time fresh. Nothing was changed: a stretch that takes a whole period to reduce cannot be fresh.
+
+**Test.** The expected failure `test_results_stay_fresh_at_twelve_times_the_capacity_of_uneven_lanes`,
+`tests/edge/test_overload.py::test_results_stay_fresh_in_an_overload_of_a_detector_that_is_slower_than_declared`, and
 `tests/ledger/test_freshness.py::test_the_fifty_milliseconds_are_those_of_a_detector_that_is_slower_than_declared`.

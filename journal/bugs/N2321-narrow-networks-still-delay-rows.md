@@ -36,6 +36,7 @@ One node's second copies took 9 to 17 MB/s of its 20 during the surge, and 18 af
 The audit's plan has since passed twice, failed narrowly on copies shown early once, and failed by far on four starved cores. There the lane's reducer was behind, and the network was not.
 The drill now meets four of its six targets. It counts 88% of the frames, and 71% of the hits keep a copy.
 A later run of the plan, on five cores of a busy host, lost no block and missed the limit of 2 s by 0.21 s.
-Since lanes [count first](../frames-come-first.md#a-lane-counts-first), the plan has run once, on seven cores, and passed with 1.49 s. Sixteen machines then counted every frame of the surge with full hits.
+The plan has since passed twice, with 1.49 and 1.45 s, the second time without [counting first](N3861-counting-first-cost-pixels.md).
+The drill at two fifths of its rate and link, on eight full cores, was fresh for 99.9% of the time, and acknowledged pixels took just under 80% of the network. It counted 93% of the frames, and 82% of the hits kept a copy.
 
 **Test.** The expected failures in `tests/edge/test_narrow_network.py`. `tests/net/test_pacing.py` guards the pacing.

@@ -17,7 +17,7 @@
 **Cause.** Inferred, and not shown by a trace. On eight cores, both late results came just after the audit's detector had offered 2 s of frames at once. No other wait exceeded 1.1 s.
 The audit's three lanes share one process, which needed about 2.3 s for such a burst also in a run without slow disks. So the frames probably waited to be reduced, and not behind pixels.
 
-**Fix.** In part. A lane that is behind now [counts first](../frames-come-first.md#a-lane-counts-first), and no longer holds its reducer back for a node whose disk is slow. The plan then passed on seven cores, with 1.13 s.
-That is one run, and the check is unchanged. A burst still takes as long as its search. In a run of `narrow-network`, a burst just after the shortage waited 3.1 s for the audit's one process.
+**Fix.** In part. A lane no longer holds its reducer back for a node whose disk is slow. The plan then passed twice, with 1.13 and 1.61 s, the second time without [counting first](N3861-counting-first-cost-pixels.md).
+The check is unchanged. A burst still takes as long as its search. In a run of `narrow-network`, a burst just after the shortage waited 3.1 s for the audit's one process.
 
 **Test.** That plan.

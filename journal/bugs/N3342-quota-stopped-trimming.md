@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What is left.** If the log is one segment, no parity can make room (N3109): a test with a quota of 4 MiB stayed stuck. Nothing warns before a quota is first reached, and no room is kept for rows. `disk_gib` gives both.
+**What is left.** If the log is one segment, no parity can make room (N3109): the same test with a quota of 4 MiB and usual segments is an expected failure. Nothing warns before a quota is first reached, and no room is kept for rows. `disk_gib` gives both.

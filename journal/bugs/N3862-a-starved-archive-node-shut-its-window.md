@@ -13,7 +13,8 @@ While the host took half of the time, the archive's windows fell from 70 MB to o
 Its edge nodes are slower, so it asks less of the archive. In the overload, full disks also set off [counting first](N3861-counting-first-cost-pixels.md), with its second search.
 
 **What was cleared.** Reused files. Runs in turn on two cores a machine, with records made beforehand, gave 273 hits/s at 6.4 ms in the nodes for 0.7.0, and 365 and 334 at 4.6 and 5.0 ms with them.
-With real lanes on three cores, of which the host took a quarter, 0.7.0 gave 135 and 114 hits/s, and the code before this fix 135 and 148. No run had twelve cores, so it is inferred that this was the cause there.
+With real lanes on three cores, of which the host took a quarter, 0.7.0 gave 135 and 114 hits/s, and the code before this fix 135 and 148. Offered 500 hits/s after the fix, with the host taking nothing, they saved 168 and 176, and 201 and 210. The slowest 1% took 4.7 and 4.8 s, and 3.4 and 4.2 s.
+No run had twelve cores, so it is inferred that this was the cause there.
 
 **Fix.** A node allows as much more delay as its own timers have lately shown, up to 50 ms. On two full cores, both windows then stayed over 200 MB.
 

@@ -17,7 +17,7 @@ the second did not finish indexing.
 In the test's model, a window of 5 s in place of 1 s lost no frame in 8 s, against 4.2%. That only puts off the loss, since the
 lane stays short of processor time, so it is no fix.
 
-Workers now give way to such a lane, and it counts every frame if a disk or network is short as well. Counting first where only processors are short [would cost pixels](../frames-come-first.md#a-lane-counts-first).
+Workers now give way to such a lane, also [in a long overload](N3865-backfill-took-cores-from-a-lane-after-20-s.md). Counting first [costs pixels](N3861-counting-first-cost-pixels.md).
 
 **Test.** `test_every_frame_is_saved_while_the_cores_wait_for_their_host` in `tests/edge/test_short_machines.py` is expected to
 fail. It models only the supposed cause. The real case is `python -m benchmarks.faults.fault_matrix`.

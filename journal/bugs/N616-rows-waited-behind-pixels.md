@@ -51,7 +51,7 @@ Nearly all those blocks were not reduced in time. An earlier `narrow-network` on
 **What failed.** Starting no second copy for a while after rows were late gave 3.0 and 6.0 s, and was removed. Two and four lots under way at once, on connections of their own, gave 2.84 and 2.47 s
 at 20 times, against 2.98 s with one (`NoisySurge`, one seed). That misses the limit too, and would add syncs on slow disks, so it was not kept.
 
-Lanes now [count first](../frames-come-first.md#a-lane-counts-first) when they are short of processor time too, and both plans have since passed once. What is left is a network that rows alone half fill.
+Lanes now keep their cores while a node waits for its disk or network, and both plans have since passed twice. The second runs, with 1.45 and 1.61 s, were without [counting first](N3861-counting-first-cost-pixels.md). What is left is a network that rows alone half fill.
 
 **Test.** `tests/edge/test_narrow_network.py`. `test_every_frame_of_a_deep_surge_is_counted_within_two_seconds` is expected to
 fail at 20 times, and so is `test_pixels_get_nine_tenths_of_the_network_in_a_deep_surge`.

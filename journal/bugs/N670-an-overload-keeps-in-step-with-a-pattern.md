@@ -31,6 +31,7 @@ Three more were built with [the redesign of sending](../sending.md):
 | Eight lengths, for 21 periods each | It passed the test below. But the parts of a train of 10 Hz were kept 60 times each with a spread of 13, against a limit of 6 |
 | **Eight lengths, for 89 periods each** | The other tests pass. No pattern is starved over 250 s, but the test below, which lasts 12 s, still fails |
 
-A full cure is for the sender to declare its pattern.
+No schedule can be even at all rates. The power of the kept stretches, summed over all frequencies, depends only on the share that is kept, so a schedule can only move the bias or spread it.
+A full cure is for the sender to declare its pattern, which would be a new option.
 
 **Test.** The expected failure `tests/edge/test_tagged_frames.py::test_an_overload_starves_no_part_of_a_senders_pattern`.

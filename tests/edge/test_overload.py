@@ -128,6 +128,14 @@ def test_while_records_are_dropped_unsent_results_stay_fresh_and_few_frames_are_
     assert (run.ages_s() < 1).mean() >= 0.95
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The busiest lane cannot finish a fresh stretch."
+)
+def test_results_stay_fresh_at_twelve_times_the_capacity_of_uneven_lanes():
+    run = Overload("lanes", lambda t: 1 / 12 if t < 8 else 2, 8, block_frames=4)
+    assert (run.ages_s() < 1).mean() >= 0.99
+
+
 class SlowerThanDeclared(Overload):
     DECLARED_HZ = 5 * RATE_HZ
 

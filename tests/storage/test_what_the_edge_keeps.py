@@ -4,6 +4,7 @@ import asyncio
 from contextlib import closing
 
 import numpy as np
+import pytest
 
 from beamloop.archive.node import RESTORE_WITHOUT_ALL_S
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
@@ -80,8 +81,16 @@ def test_the_archive_gives_pixels_back_to_an_edge_that_has_room():
     assert site.fewest_copies() >= 2
 
 
-def test_archived_pixels_are_trimmed_under_a_quota_that_the_file_system_does_not_show(monkeypatch):
-    monkeypatch.setattr("beamloop.storage.space.MAX_SEGMENT_BYTES", 128 << 10)
+ONE_SEGMENT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A log of one segment has nothing to delete to make room."
+)
+
+
+@pytest.mark.parametrize("segment_bytes", [128 << 10, pytest.param(64 << 20, marks=ONE_SEGMENT)])
+def test_archived_pixels_are_trimmed_under_a_quota_that_the_file_system_does_not_show(
+    monkeypatch, segment_bytes
+):
+    monkeypatch.setattr("beamloop.storage.space.MAX_SEGMENT_BYTES", segment_bytes)
     site = Site(edges=2, archives=2, hit_bytes=16_000)
 
     async def story():
