@@ -35,7 +35,7 @@ def test_without_machines_everything_is_on_loopback_and_the_secrets_are_private(
                 *map(bytes.decode, credentials.secrets.values()),
             }
         )
-        == 6
+        == 7
     )
     assert {path.stat().st_mode & 0o077 for path in credentials.folder.iterdir()} == {0}
 
