@@ -39,14 +39,17 @@ That rule takes for granted that a machine which answers has caught its frames. 
 | Tags by the detector's own number | After an acquisition of an odd length, the next would begin with the other tag, and users' patterns begin anew each time |
 | Untagged only where the numbers show a gap | The first acquisition of an experiment would keep the bug |
 | Untagged unless the numbers run on exactly | The client leaves one number out after a stop at which the modules were not level. Every stop could then cost the next acquisition's tags |
-| **Untagged unless the timestamp or the acquisition before shows the start, allowing for such a stop** | Chosen: `adapters/sls/phase.py`. One gateway uses it too |
-
-Only the last was built. A shift now takes two faults: the same loss at two starts in a row, or a loss at both the end of one acquisition and the start of the next.
+| Allow for such a stop, and for numbers that are set back as before | Built. A second loss then [swapped the tags](bugs/N3823-a-second-lost-frame-swaps-the-tags.md) |
+| **Untagged unless a frame before the first is impossible** | Chosen: `adapters/sls/phase.py`. It would have the number 0, a number of the acquisition before, or no time. One gateway uses it too |
 
 ## Ends without a frame
 
-slsReceiver sends an end even for an acquisition of which it had no frame. A machine that was held up counts those, and passes as many runs that were too short to reach it.
-With that case back in the draws, one of 120 with stalls still failed: the machine went back to a short run that it had passed two acquisitions earlier. It no longer does.
+slsReceiver sends an end even for an acquisition of which it had no frame, so every machine can count the acquisitions.
+At first, a machine passed a short run only if a later claim fitted as well, because an end can be sent twice. That was a [race](bugs/N3824-a-single-shot-takes-frames-of-the-next.md).
+An end that is sent twice reaches every machine, though, so claims now carry the count, and counts are compared.
+
+- Comparing them only after an end without a frame let a machine go back to a short run that it had passed before.
+- Guessing a restarted machine's count from the boards split short acquisitions. A machine now notices that its count is too low, and takes the others' at the next run that it shares.
 
 ## Limits
 

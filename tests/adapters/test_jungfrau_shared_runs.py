@@ -63,6 +63,8 @@ class Site:
         self.short = set()  # The ports whose modules have stopped before the others.
         self.old = set()  # The places of the gateways that are of release 0.7.
         self.edges_have_boards, self.is_in_first_turn = True, False
+        self.n_lost, self.lacks_last = 0, False  # The first frames that nobody catches, and port 1's last.
+        self.n_ends, self.last_period_s = 1, 1 / RATE_HZ
 
     async def edge(self, host):
         router = Router()
@@ -119,15 +121,17 @@ class Site:
                 self.first_number + index,
             )
             ticks = round((self.delay_s + index / RATE_HZ) * TICKS_HZ)
-            for port in range(self.n_ports):
+            for port in range(self.n_ports * (index >= self.n_lost)):
+                if port and self.lacks_last and index == count - 1:
+                    continue
                 header = number, number - self.firsts.setdefault(place, number), 1, ticks, CELL_15, file_index
                 self.send(
                     place, port, Part(1, 3, 16, (1, self.n_ports), (1, 4), port, 0, *header), len(self.shots)
                 )
             self.is_in_first_turn = index < min(len(self.names), count - 1)
             self.shots.append((self.n_acquisitions, index))
-            await asyncio.sleep(1 / RATE_HZ)
-        for place in range(len(self.names)):
+            await asyncio.sleep(1 / RATE_HZ if index < count - 1 else self.last_period_s)
+        for place in [*range(len(self.names))] * self.n_ends:
             for port in range(self.n_ports):
                 self.send(place, port)
         self.n_acquisitions += 1
@@ -178,6 +182,20 @@ class Site:
             await self.acquire(count)
             await asyncio.sleep(self.random.choice([0.2, 0.2, 0.5, 2]))
 
+    async def draw_quick_acquisitions(self, loses):
+        """Short ones follow each other at once, and the timestamps of their first frames differ a little."""
+        random, delay_s, self.last_period_s = self.random, self.delay_s, 0.001
+        for _ in range(30):
+            self.delay_s, self.n_ends = delay_s + random.uniform(0, 0.001), random.choice([1, 1, 2])
+            self.n_lost, self.lacks_last = loses * random.choice([0, 1]), loses and random.random() < 0.3
+            await self.acquire(random.choice([1, 1, 1, 2, 2, 3, 4, 14, 61]))
+            await asyncio.sleep(random.choice([0.002, 0.005, 0.02, 0.4]))
+
+    def check_tags(self):
+        self.frames.pop(-1, None)  # Frames that are listed as missing have no pulse id.
+        for shot, (frame,) in self.frames.items():
+            assert frame.tag == PHASE_UNKNOWN or frame.number == self.shots[shot][1], self.shots[shot]
+
     def play(self, story):
         async def whole():
             for name in EDGES:
@@ -220,6 +238,24 @@ def test_each_shot_is_in_one_run_with_its_true_tag_or_none(seed, kinds):
     drawn(seed, kinds).check()
 
 
+def drawn_quickly(seed, kinds, loses=False):
+    site = Site(seed, 1 + seed % 3, n_ports=1 + loses)
+    kinds = kinds if len(site.names) > 1 else ()
+    return site.play(lambda: asyncio.gather(site.draw_quick_acquisitions(loses), site.draw_faults(kinds)))
+
+
+@pytest.mark.parametrize("kinds", [(), ("stall",)], ids=" ".join)
+@pytest.mark.parametrize("seed", range(12))
+def test_so_it_is_if_short_acquisitions_follow_each_other_at_once(seed, kinds):
+    drawn_quickly(seed, kinds).check()
+
+
+@pytest.mark.parametrize("kinds", [(), FAULTS], ids=" ".join)
+@pytest.mark.parametrize("seed", range(9))
+def test_no_tag_is_wrong_however_often_first_and_last_frames_are_lost(seed, kinds):
+    drawn_quickly(seed, kinds, loses=True).check_tags()
+
+
 @pytest.mark.parametrize("fault", ["stall", "cut", "edge"])
 @pytest.mark.parametrize("edges_have_boards", [True, False])
 @pytest.mark.parametrize("place", range(3))
@@ -257,9 +293,9 @@ def test_a_machine_that_gets_no_more_frames_keeps_no_port_masked():
     assert dead_ports_after({(0, 0)}, silent, silent, silent)[-1][1] == set()
 
 
-def losing_the_first_frame(n_machines, habit, n_before):
+def losing_the_first_frame(n_machines, habit, n_before, first_number=7001):
     site = Site(0, n_machines)
-    site.habit, site.first_number, site.begins_anew, site.delay_s = habit, 7001, True, 0.5
+    site.habit, site.first_number, site.begins_anew, site.delay_s = habit, first_number, True, 0.5
 
     async def story():
         for _ in range(n_before):
@@ -276,21 +312,24 @@ def losing_the_first_frame(n_machines, habit, n_before):
     return site.play(story)
 
 
+@pytest.mark.parametrize("first", [1, 7001])
 @pytest.mark.parametrize("n_before", [0, 2])
 @pytest.mark.parametrize("habit", HABITS)
 @pytest.mark.parametrize("n_machines", [1, 2, 3])
-def test_a_first_frame_that_no_receiver_caught_shifts_no_tag(n_machines, habit, n_before):
-    site = losing_the_first_frame(n_machines, habit, n_before)
+def test_a_first_frame_that_no_receiver_caught_shifts_no_tag(n_machines, habit, n_before, first):
+    site = losing_the_first_frame(n_machines, habit, n_before, first)
     tagged = {shot: frame for shot, (frame,) in site.frames.items() if frame.tag != PHASE_UNKNOWN}
     assert len(site.frames) == len(site.shots) - 1
     assert all(frame.number == site.shots[shot][1] for shot, frame in tagged.items())
-    sound = {*range(1, n_before), n_before + 2, *[n_before + 1] * (habit == "numbers run on")}
+    sound = {*range(n_before), n_before + 1, n_before + 2}
+    if first != 1:
+        sound = sound - {0} if habit == "numbers run on" else set()
     assert {site.shots[shot][0] for shot in tagged} == sound
 
 
 @pytest.mark.parametrize("n_machines", [1, 2])
 @pytest.mark.parametrize("is_uneven", [False, True])
-def test_the_number_that_the_client_leaves_out_after_an_uneven_stop_costs_no_tag(n_machines, is_uneven):
+def test_a_number_that_is_left_out_may_be_a_lost_frame_even_after_an_uneven_stop(n_machines, is_uneven):
     site = Site(0, n_machines, n_ports=2)
     site.habit, site.first_number, site.begins_anew, site.delay_s = "numbers run on", 1, True, 0.5
 
@@ -303,14 +342,14 @@ def test_the_number_that_the_client_leaves_out_after_an_uneven_stop_costs_no_tag
         await asyncio.sleep(2)
         await site.acquire(20)
 
-    assert site.play(story).check() == (set() if is_uneven else {1})
+    assert site.play(story).check() == {1}
 
 
 @pytest.mark.parametrize("n_machines", [1, 2, 3])
 @pytest.mark.parametrize("habit", HABITS)
 def test_a_restart_of_every_gateway_and_board_between_two_acquisitions_costs_no_tag(n_machines, habit):
     site = Site(0, n_machines)
-    site.habit, site.first_number, site.delay_s = habit, 7001, 0.5
+    site.habit, site.first_number, site.delay_s = habit, 7001 if habit == "numbers run on" else 1, 0.5
 
     async def story():
         await site.acquire(20)
@@ -320,7 +359,7 @@ def test_a_restart_of_every_gateway_and_board_between_two_acquisitions_costs_no_
         await asyncio.sleep(2)
         await site.acquire(20)
 
-    assert site.play(story).check() == {0}
+    assert site.play(story).check() == ({0} if habit == "numbers run on" else set())
 
 
 @pytest.mark.xfail(strict=True, reason="Nobody has seen the number of a frame that no receiver caught.")
@@ -369,7 +408,7 @@ def test_a_machine_that_is_held_up_does_not_go_back_to_a_short_acquisition_that_
 
 def test_numbers_that_are_set_back_after_a_single_frame_do_not_pass_for_running_on():
     site = Site(0, 2)
-    site.habit, site.first_number, site.begins_anew, site.delay_s = "set back with an id", 7001, True, 0.5
+    site.habit, site.first_number, site.begins_anew, site.delay_s = "set back with an id", 7001, True, 0.003
 
     async def story():
         await site.acquire(1)

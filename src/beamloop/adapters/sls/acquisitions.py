@@ -23,7 +23,7 @@ from beamloop.adapters.sls.joiner import Joined
 from beamloop.adapters.sls.lockstep import Lockstep
 from beamloop.adapters.sls.ports import Position, Stretch
 from beamloop.adapters.sls.ring import MASKED, NO_ROOM, Layout
-from beamloop.control.log.claims import Span, Stamp
+from beamloop.control.log.claims import Stamp
 from beamloop.model.records import JOIN_IN_DOUBT, NO_TAG, PHASE_UNKNOWN, Table
 from beamloop.science.jungfrau_settings import SETTING_BITS
 from beamloop.science.lost_packets import ROWS_A_PACKET
@@ -46,7 +46,7 @@ class Acquisition(msgspec.Struct, frozen=True):
     # Its first number, if it was joined from ports with different ids, as after the restart of a receiver.
     ids_differed_from: int | None = None
     lasted_s: float = 0.0  # The timestamp of its latest frame, when the note was made.
-    ended_unevenly: bool = False  # See `Span`.
+    ran_on: bool | None = None  # Whether its numbers are above those of the one before, if there was one.
     has_phase: bool = (
         True  # Otherwise earlier shots may have been missed. With several machines, their run says.
     )
@@ -56,8 +56,9 @@ class Acquisition(msgspec.Struct, frozen=True):
         return f"{self.name}/{self.serial}"
 
     @property
-    def span(self) -> Span | None:
-        return Span(self.first_number, self.last_number, self.ended_unevenly) if self.name else None
+    def number_after(self) -> int | None:
+        last = self.last_number
+        return None if last is None else phase.number_after(self.first_number, last, self.ran_on)
 
 
 @dataclass
@@ -73,8 +74,7 @@ class Seen:
     arrived_at: float
     latest: Stamp
     ended: bool = False
-    ended_unevenly: bool = False
-    before: Span | None = None
+    number_due: int | None = None  # See `phase`.
 
 
 class Acquisitions:
@@ -168,21 +168,18 @@ class Acquisitions:
     def end(self) -> Iterator[Ended]:
         """The end of the latest acquisition, once."""
         if self.latest.under_way and self._last:
-            last, parts = self._last[1], self._accepted.parts if self._accepted else []
-            unevenly = sum(located.stretch.number == last for located in parts) < self._layout.n_ports
-            self.latest = replace(self.latest, under_way=False, last_number=last, ended_unevenly=unevenly)
+            self.latest = replace(self.latest, under_way=False, last_number=self._last[1])
             if seen := self.recent.get(self.latest.key):
-                seen.ended, seen.ended_unevenly = True, unevenly
+                seen.ended = True
             yield Ended(self.latest.key)
 
     def _begin(
         self, joined: Joined, began_at: float, origin: float | None, unix_s: float, sent: tuple[float, float]
     ) -> Iterator[Handed]:
-        stretch, before, has_phase = _earliest(joined), self.latest.span, True
+        stretch, due, has_phase = _earliest(joined), self.latest.number_after, True
         if self._layout.stride == 1:  # Otherwise the other machines have seen what this one has missed.
-            spans = [before] if before else []
             has_phase = phase.is_first_shot(
-                stretch.first_number, _lead_s(joined), self._layout.rate_hz, spans
+                stretch.first_number, _lead_s(joined), self._layout.rate_hz, [due]
             )
             yield from self._missed_before((joined.position[0], stretch.first_number), unix_s)
         name, serial = f"jungfrau-{self._random.getrandbits(62):x}", self.latest.serial + 1
@@ -199,12 +196,13 @@ class Acquisitions:
             origin,
             stretch.acquisition_id,
             under_way=True,
+            ran_on=stretch.first_number > used if self.latest.name else None,
             has_phase=has_phase,
         )
         self._last, self._last_time_s, self._lasted_s = None, 0.0, 0.0
         self.lockstep.begin()
         self._remember(joined, sent, was_set_back=stretch.first_number <= max(used, self._layout.stride))
-        self.recent[self.latest.key].before = before
+        self.recent[self.latest.key].number_due = due
         yield Began(self.latest.key)
 
     def _remember(self, joined: Joined, sent: tuple[float, float], *, was_set_back: bool) -> None:

@@ -2,6 +2,7 @@
 
 No header names an acquisition, and its first frame may have gone to any machine. So two claims are of one acquisition
 unless something shows that they are not: their numbers, the order of their timestamps, their ids or their times.
+After a single frame, none of those need show it. But every machine is sent the end of every acquisition, and counts them.
 """
 
 import math
@@ -49,10 +50,23 @@ class Matching:
         )
 
     def needs_next_frame(self, own: Claim, claims: Sequence[Claim]) -> bool:
-        """Whether a run fits that was over at once, so that only more of this acquisition can tell the two apart."""
-        runs = self._fitting_runs(own, claims).values()
-        is_open = not own.ended and own.latest.number == own.first.number
-        return is_open and any(_is_one_frame(it) for members in runs for it in members)
+        """Whether a claim is in question, and the next frame or the end of either would settle that."""
+        others = [it for it in claims if it.place != own.place and self._headers_fit(own, it)]
+        return any(
+            (_is_open(own) and (_is_one_frame(it) or _may_precede(own, it)))
+            or (_is_open(it) and _may_precede(it, own))
+            for it in others
+        )
+
+    def has_missed_ends(self, own: Claim, claims: Sequence[Claim]) -> bool:
+        """Whether an earlier acquisition has as high a count of ends, as after a restart or an outage."""
+        earlier = (it for it in claims if it.arrived_at < own.arrived_at - own.doubt_s)
+        return any(it.n_ends >= own.n_ends and not self._headers_fit(own, it) for it in earlier)
+
+    def is_guess(self, own: Claim, claims: Sequence[Claim]) -> bool:
+        """Whether it fits a claim only because one of the two machines has not counted the ends."""
+        others = (it for it in claims if it.place != own.place and self.fit(own, it))
+        return any(it.is_guess or _may_precede(it, own) or _may_precede(own, it) for it in others)
 
     def new_run(
         self, own: Claim, claims: Sequence[Claim], other_firsts: Collection[int] = (), least_serial: int = 0
@@ -67,18 +81,14 @@ class Matching:
         serial = max((run.serial for run, _ in runs), default=0)
         lowest = first_number = min(firsts)
         lead_s = min((it.lead_s for it in fellows if it.first_number == lowest), default=math.inf)
-        # Modules count from 1, and numbers that run on are not used again.
         before = [it for run, it in runs if run.serial == serial]
-        run_on = not any(it.was_set_back for it in (*fellows, *before))
-        # After a very short acquisition, numbers that were set back with a new id look as if they ran on.
-        run_on &= all(
-            it.acquisition_id == own.acquisition_id or lowest >= it.first_number + self.stride
-            for it in before
-        ) or any(it.latest.number > it.first_number for it in before)
-        used = {0, *(it.latest.number for it in before if run_on)}
+        due = {*map(_number_after, before), *(it.number_due for it in fellows)}
+        # If only the count of ends parts it from the run before, an end that was lost could shift its tags.
+        if before and all(self._headers_fit(own, it) for it in before):
+            due = set()
         # A machine that had had the frame before would have begun with that, and not a turn later.
         while first_number > lowest - self.stride + 1 and not phase.leaves_no_time(lead_s, TOP_RATE_HZ):
-            if first_number - 1 in used or first_number - 1 + self.stride in firsts:
+            if first_number in (1, *due) or first_number - 1 + self.stride in firsts:
                 break
             first_number -= 1
         if any(
@@ -88,17 +98,19 @@ class Matching:
             serial = max((run.serial for run, it in runs if it.place == own.place), default=serial) + 1
         else:
             serial = max(serial, least_serial) + _SERIAL_STEP
-        places = {it.place for it in before}
-        spans = [it.span for it in before] + [
-            it.before for it in fellows if it.before and it.place not in places
-        ]
         # Release 0.7 does not tell where its acquisitions end, and tags its own frames in any case.
-        has_phase = bool(other_firsts) or phase.is_first_shot(lowest, lead_s, self.rate_hz, spans)
+        has_phase = bool(other_firsts) or phase.is_first_shot(lowest, lead_s, self.rate_hz, due)
         key = f"{own.key.rpartition('/')[0]}/{serial}"
-        return SharedRun(key, serial, first_number, first_number == lowest, has_phase)
+        ran_on = first_number > max(it.latest.number for it in before) if before else None
+        return SharedRun(key, serial, first_number, first_number == lowest, has_phase, ran_on)
 
     def fit(self, one: Claim, other: Claim) -> bool:
         """Whether they can be of one acquisition."""
+        if one.is_counted and other.is_counted and (_may_precede(one, other) or _may_precede(other, one)):
+            return False
+        return self._headers_fit(one, other)
+
+    def _headers_fit(self, one: Claim, other: Claim) -> bool:
         if (one.place, one.key) == (other.place, other.key):
             return True
         early, late = sorted((one, other), key=lambda it: it.first.number)
@@ -133,32 +145,7 @@ class Matching:
         for claim in claims:
             if claim.run and claim.run.first_number <= own.first_number:
                 runs[claim.run].append(claim)
-        passed = self._passed_runs(own, claims)
-        return {
-            run: members
-            for run, members in runs.items()
-            if run not in passed and all(self.fit(own, it) for it in members)
-        }
-
-    def _passed_runs(self, own: Claim, claims: Sequence[Claim]) -> set[SharedRun]:
-        """Those that ended before this machine's turn had come. Its receivers have sent only their ends.
-
-        An end can be sent twice. So a run is passed only if a later claim fits as well.
-        """
-        others = [it for it in claims if it.key != own.key]
-        taken = max((it.run.serial for it in others if it.run and it.place == own.place), default=0)
-        runs = sorted({it.run for it in others if it.run}, key=lambda it: it.serial)
-        n_earlier = sum(run.serial <= taken for run in runs)
-        passed = set[SharedRun]()
-        for run in runs[: n_earlier + own.n_passed]:
-            members = [it for it in others if it.run == run]
-            if all(map(_is_one_frame, members)) and any(
-                it.place == member.place and it.arrived_at > member.arrived_at and self.fit(own, it)
-                for it in others
-                for member in members
-            ):
-                passed.add(run)
-        return passed
+        return {run: members for run, members in runs.items() if all(self.fit(own, it) for it in members)}
 
 
 def _elapsed_s(early: Stamp, late: Stamp) -> float:
@@ -192,6 +179,26 @@ def _times_fit(early: Claim, late: Claim) -> bool:
 
 def _is_one_frame(claim: Claim) -> bool:
     return claim.ended and claim.latest.number == claim.first_number
+
+
+def _number_after(claim: Claim) -> int | None:
+    if not claim.run or not claim.ended or claim.is_guess:
+        return None
+    first = claim.run.first_number if claim.run.is_exact else claim.first_number
+    return phase.number_after(first, claim.latest.number, claim.run.ran_on)
+
+
+def _is_open(claim: Claim) -> bool:
+    return not claim.ended and claim.latest.number == claim.first.number
+
+
+def _may_precede(short: Claim, other: Claim) -> bool:
+    """Whether it is a single frame whose end the other machine may have been sent already."""
+    if short.latest.number != short.first_number or short.place == other.place:
+        return False
+    if short.is_counted and other.is_counted:  # An end that is sent twice reaches both.
+        return short.n_ends < other.n_ends or (other.n_passed > 0 and short.n_ends != other.n_ends)
+    return other.n_passed > 0
 
 
 def _ballot_of(members: list[Claim]) -> int:

@@ -8,7 +8,6 @@ import math
 from collections.abc import Collection
 
 from beamloop.adapters.sls.header import TICKS_HZ, Part
-from beamloop.control.log.claims import Span
 from beamloop.science.jungfrau_settings import cell_of
 
 _FIRST_CELL = 15  # A burst begins with it, unless storagecell_start was changed.
@@ -23,12 +22,17 @@ def leaves_no_time(lead_s: float, rate_hz: float) -> bool:
     return lead_s < 0.9 / rate_hz
 
 
-def is_first_shot(number: int, lead_s: float, rate_hz: float, before: Collection[Span]) -> bool:
-    """It is if it came at once, or has the number that a restart, a reset like the last or running on would give.
+def is_first_shot(number: int, lead_s: float, rate_hz: float, due: Collection[int | None]) -> bool:
+    """It is if a frame before it would have had the number 0, a number of the acquisition before, or no time.
 
-    `before` is what each machine saw of the acquisition before.
+    `due` has what `number_after` gave for the acquisition before, on each machine.
     """
-    due = {1, min((it.first_number for it in before), default=1)}
-    if ends := [it.last_number for it in before if it.last_number is not None]:
-        due |= {max(ends) + 1, max(ends) + 1 + any(it.ended_unevenly for it in before)}
-    return number in due or leaves_no_time(lead_s, rate_hz)
+    return number == 1 or number in due or leaves_no_time(lead_s, rate_hz)
+
+
+def number_after(first: int, last: int, ran_on: bool | None) -> int | None:
+    """The first number that would show the next acquisition to be whole. `ran_on` is None if none came before this one.
+
+    Where numbers are set back, one that lacks as many frames as this one had would seem to run on.
+    """
+    return last + 1 if ran_on or (ran_on is None and last > first) else None

@@ -62,6 +62,7 @@ class SharedRuns:
         self._life = host.random.getrandbits(
             32
         )  # The boards judge anew what a restarted gateway takes for the same.
+        self._n_ends, self._is_counted = 0, True  # See `Claim`.
         self._highest_ballot, self._has_news = 0, asyncio.Event()
 
     def add_routes(self, router: Router) -> None:
@@ -127,10 +128,9 @@ class SharedRuns:
             with suppress(Unreachable):
                 own, previous = self._claim(key, recent[key]), self._previous(recent)
                 origin = own.arrived_at - own.doubt_s - max(own.first.times_s.values())
-                if own.n_passed and previous:  # The runs that it has passed began after its last one.
-                    origin = min(origin, previous[0].arrived_at - previous[0].doubt_s)
                 within_s = 1.01 * (self._host.now() - origin) + LATEST_S
                 heard = await self._tell(TellClaims([*previous, own], ballot, within_s))
+                self._is_counted &= not self._matching.has_missed_ends(own, heard.claims)
                 old = await self._old.ask(self._boards.old_gateways, recent[key])
                 own = self._claim(key, recent[key])
                 # The waits of acquisitions that follow each other quickly do not add up.
@@ -144,13 +144,15 @@ class SharedRuns:
                     ) * self._matching.stride + self._place
                     continue
                 elif heard.highest_ballot == ballot:
-                    own = replace(own, run=run, ballot=ballot)
+                    own = replace(
+                        own, run=run, ballot=ballot, is_guess=self._matching.is_guess(own, heard.claims)
+                    )
                     if (await self._tell(TellClaims([own], ballot))).highest_ballot == ballot:
                         break
             ballot = 0
             await asyncio.sleep(self._host.random.uniform(0, 2 * _ASK_EVERY_S))
         await self._notes.write({_RUN_FILE: {key: own.run}})
-        self._settled[key] = own
+        self._settled[key], self._n_ends = own, own.n_ends + 1
         for forgotten in self._settled.keys() - recent.keys():
             del self._settled[forgotten]
 
@@ -158,7 +160,7 @@ class SharedRuns:
         self, own: Claim, claims: list[Claim], old: Sequence[SameAcquisition], seen: Seen, waited_s: float
     ) -> SharedRun | None:
         """None if it is better to wait."""
-        if waited_s < _AWAIT_DEAD_S and self._matching.needs_next_frame(own, claims):
+        if waited_s < _AWAIT_SILENT_S and self._matching.needs_next_frame(own, claims):
             return None
         if run := self._matching.run_of(own, claims):
             return run
@@ -181,14 +183,19 @@ class SharedRuns:
     async def _tell(self, told: TellClaims) -> Heard:
         heard = await self._boards.tell(told)
         self._highest_ballot = max(self._highest_ballot, heard.highest_ballot)
+        if (last := next(reversed(self._settled.values()), None)) and not last.is_guess:
+            others = (it for it in heard.claims if it.place != self._place and not it.is_guess)
+            if counts := [it.n_ends + 1 for it in others if it.run == last.run]:
+                # A machine can miss ends, but not make them up.
+                self._n_ends, self._is_counted = max(self._n_ends, *counts), True
         return heard
 
     def _previous(self, recent: Mapping[str, Seen]) -> list[Claim]:
         """The latest claim that is settled, as it stands now."""
         if not (key := next(reversed(self._settled), None)) or key not in recent:
             return []
-        settled = self._settled[key]
-        return [replace(self._claim(key, recent[key]), run=settled.run, ballot=settled.ballot)]
+        settled, seen = self._settled[key], recent[key]
+        return [replace(settled, latest=seen.latest, ended=seen.ended)]
 
     def _claim(self, key: str, seen: Seen) -> Claim:
         return Claim(
@@ -203,9 +210,10 @@ class SharedRuns:
             seen.arrived_at - seen.published_after + self._delay_s,
             seen.ended,
             lead_s=seen.lead_s,
-            ended_unevenly=seen.ended_unevenly,
-            before=seen.before,
+            number_due=seen.number_due,
             n_passed=seen.n_passed,
+            n_ends=self._n_ends + seen.n_passed,
+            is_counted=self._is_counted,
         )
 
 
@@ -215,6 +223,6 @@ def _in_run(message: Began | Ended | RingFrame, claim: Claim, run: SharedRun) ->
     frame = replace(message, key=run.key, number=message.number + claim.first_number - run.first_number)
     if not run.is_exact:
         frame.warnings += (troubles.START_UNKNOWN,)
-    if not (run.is_exact and run.has_phase) and frame.tag == NO_TAG:
+    if (claim.is_guess or not (run.is_exact and run.has_phase)) and frame.tag == NO_TAG:
         frame.tag = PHASE_UNKNOWN
     return frame

@@ -38,6 +38,7 @@ class SharedRun(msgspec.Struct, frozen=True):
     first_number: int
     is_exact: bool = True  # Otherwise the acquisition may have begun some numbers later.
     has_phase: bool = True  # Otherwise it may have begun with shots that no machine caught.
+    ran_on: bool | None = None  # Whether its numbers are above those of the run before, if that is known.
 
 
 class Stamp(msgspec.Struct, frozen=True, array_like=True):
@@ -45,14 +46,6 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True):
 
     number: int
     times_s: dict[int, float]  # Its timestamps, by port.
-
-
-class Span(msgspec.Struct, frozen=True, array_like=True):
-    """The numbers that one machine had of an acquisition."""
-
-    first_number: int
-    last_number: int | None  # None unless its end was seen.
-    ended_unevenly: bool  # Its ports stopped at different numbers. The client then leaves one number out.
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -71,17 +64,15 @@ class Claim(msgspec.Struct, frozen=True):
     ended: bool = False
     run: SharedRun | None = None
     ballot: int = 0  # Under which `run` was proposed.
-    lead_s: float = math.inf  # These three are for `adapters.sls.phase`.
-    ended_unevenly: bool = False
-    before: Span | None = None  # The machine knows that after a restart too.
-    n_passed: int = 0  # So many acquisitions ended just before it, and brought this machine no frame.
+    lead_s: float = math.inf  # These two are for `adapters.sls.phase`.
+    number_due: int | None = None  # By this machine's acquisition before, which it knows after a restart too.
+    n_passed: int = 0  # So many ends came just before it that followed no frame.
+    n_ends: int = 0  # All that came before it, counted on from the machine's last run.
+    is_counted: bool = False  # Otherwise the machine has missed ends, and `n_ends` means nothing.
+    is_guess: bool = False  # It may be of the acquisition after `run`, so its frames get no tags.
 
     def shifted(self, by_s: float, more_doubt_s: float = 0.0) -> "Claim":
         return replace(self, arrived_at=self.arrived_at + by_s, doubt_s=self.doubt_s + more_doubt_s)
-
-    @property
-    def span(self) -> Span:
-        return Span(self.first_number, self.latest.number if self.ended else None, self.ended_unevenly)
 
     @property
     def progress(self) -> tuple[int, int, bool]:
