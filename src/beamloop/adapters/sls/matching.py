@@ -2,7 +2,7 @@
 
 No header names an acquisition, and its first frame may have gone to any machine. So two claims are of one acquisition
 unless something shows that they are not: their numbers, the order of their timestamps, their ids or their times.
-After a single frame, none of those need show it. But every machine is sent the end of every acquisition, and counts them.
+After a single frame, none of those need show it. But every machine is sent every end, and counts those.
 """
 
 import math
