@@ -418,6 +418,18 @@ def test_numbers_that_are_set_back_after_a_single_frame_do_not_pass_for_running_
     assert 1 not in site.play(story).check()
 
 
+def test_nor_do_they_after_one_frame_for_each_machine():
+    site = Site(0, 3)
+    site.habit, site.first_number, site.begins_anew, site.delay_s = "set back", 7001, True, 0.5
+
+    async def story():
+        await site.acquire(3)
+        await asyncio.sleep(4)
+        await asyncio.gather(site.suffer("stall", 0, 2), site.suffer("stall", 1, 2), site.acquire(7))
+
+    site.play(story).check()
+
+
 @pytest.mark.parametrize("old", [{0}, {1}, {0, 1}, {0, 2}, {2}], ids=str)
 @pytest.mark.parametrize("seed", range(4))
 def test_gateways_of_release_0_7_beside_new_ones_split_no_acquisition(seed, old):

@@ -184,8 +184,7 @@ def _is_one_frame(claim: Claim) -> bool:
 def _number_after(claim: Claim) -> int | None:
     if not claim.run or not claim.ended or claim.is_guess:
         return None
-    first = claim.run.first_number if claim.run.is_exact else claim.first_number
-    return phase.number_after(first, claim.latest.number, claim.run.ran_on)
+    return phase.number_after(claim.first_number, claim.latest.number, claim.run.ran_on)
 
 
 def _is_open(claim: Claim) -> bool:

@@ -33,6 +33,7 @@ def is_first_shot(number: int, lead_s: float, rate_hz: float, due: Collection[in
 def number_after(first: int, last: int, ran_on: bool | None) -> int | None:
     """The first number that would show the next acquisition to be whole. `ran_on` is None if none came before this one.
 
-    Where numbers are set back, one that lacks as many frames as this one had would seem to run on.
+    `first` and `last` are one machine's. Where numbers are set back, an acquisition seems to run on if a machine has
+    not heard of as many of its frames as this one had.
     """
     return last + 1 if ran_on or (ran_on is None and last > first) else None
