@@ -158,6 +158,20 @@ def test_the_hutch_takes_a_gateways_secret_only_for_a_counter(tmp_path, serves_k
     uvloop.run(story())
 
 
+def test_a_gateway_that_still_has_the_centres_secret_is_told_so_at_its_start(tmp_path):
+    (make_credentials(tmp_path).folder / "node.secret").unlink()
+    address = next(free_addresses())
+
+    async def story():
+        async with RealHost("gateway", None, Credentials(tmp_path, counters={address})).listen(
+            address, Router()
+        ):
+            pass
+
+    with pytest.raises(InputError, match=r"goes by centre\.secret.*leave only gateway\.secret"):
+        uvloop.run(story())
+
+
 def test_each_route_takes_only_its_own_tokens(secure):  # noqa: F811
     keys = secure.credentials
     routes = re.findall(r"^\| `(GET|POST) (\S+)`", (DOCS / "reference/generated/routes.md").read_text(), re.M)

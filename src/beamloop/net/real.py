@@ -41,7 +41,7 @@ from beamloop.net.transport.sockets import (
 )
 from beamloop.net.transport.stream import StreamConnection
 from beamloop.net.trust import handshake
-from beamloop.net.trust.credentials import Credentials, fingerprint_of, pinning_tls
+from beamloop.net.trust.credentials import Credentials, fingerprint_of, pinning_tls, secret_file
 from beamloop.net.trust.own_secret import own_secret
 from beamloop.net.trust.ranks import Restricted, Trust
 
@@ -197,6 +197,12 @@ class RealHost:
         if self.credentials and self.credentials.rank == Trust.GATEWAY and address == self.credentials.motors:
             raise InputError(
                 f"Whoever moves the knobs at {address} needs node.secret, and this machine has only gateway.secret."
+            )
+        own = self.credentials
+        if own and address in own.counters and own.rank not in (Trust.HUTCH, Trust.GATEWAY):
+            raise InputError(
+                f"The counter at {address} needs node.secret or gateway.secret, and this machine goes by "
+                f"{secret_file(own.rank)}. For the latter, leave only gateway.secret and authority.pem in {own.folder}."
             )
         with listening_socket(address) as listener:
             if self.credentials is None and not is_loopback(listener):

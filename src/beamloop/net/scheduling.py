@@ -48,14 +48,24 @@ def thread_times_s() -> tuple[float, float]:
     return time.thread_time(), int(_own.text.value.split()[1]) / 1e9 if has_text else 0.0
 
 
+def _asleep_s() -> float:
+    """A clock that runs only while the calling thread sleeps."""
+    _, waited_s = thread_times_s()
+    while True:  # A reading in which the thread lost its core would be off by that wait.
+        now_s, before_s = time.monotonic(), waited_s
+        ran_s, waited_s = thread_times_s()
+        if waited_s == before_s:
+            return now_s - ran_s - waited_s
+
+
 @contextmanager
 def waiting_for_device() -> Iterator[None]:
     """Marks a system call that waits for a disk. The time counts, except while the thread runs or waits for a core."""
-    began_s = time.monotonic() - sum(thread_times_s())
+    began_s = _asleep_s()
     try:
         yield
     finally:
-        note_device_time(max(time.monotonic() - sum(thread_times_s()) - began_s, 0.0))
+        note_device_time(max(_asleep_s() - began_s, 0.0))
 
 
 def note_device_time(seconds: float) -> None:
