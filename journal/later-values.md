@@ -36,7 +36,7 @@ and a quarter ahead. Otherwise the call changes nothing, and warns. At first it 
 Runs at LCLS are mostly shorter than a round, so no id repeats within one. Two things still gave a shot another round's value: a tool that outlasts the run (N3502), and a call
 without `run` that is just ahead of its frames, which matched in every run (N3721). In both, the call's ids are those of the present pulses.
 
-A call whose ids all lie within ten seconds of the newest frame's is *due*, and says so in its moment. It then names no shot of an earlier run, and of a later run only the first twenty seconds.
+A call whose ids all lie within ten seconds of the newest frame's is *due*, and says so in its moment. It then names no shot of an earlier run, and of a later run only the first twenty seconds, or as far as its ids lie ahead if they have only ever risen.
 Ids that have counted for over an hour, as at SwissFEL or the European XFEL, are never due, so nothing changes for them.
 
 The first design ran a clock on from the newest frame, and guessed the end of a round from the highest id. It lived in one API process, and was lost in a pause of ten seconds.

@@ -105,12 +105,27 @@ def test_old_ids_without_a_run_name_one_run_or_none(hutch_with, begin_again):
     hutch.run(story)
 
 
+def test_values_reach_a_run_whose_frames_are_held_up_for_long(hutch_with):
+    hutch = hutch_with(ids_of := lambda numbers: numbers)
+
+    async def story():
+        with api_processes(hutch, 0) as apis:
+            await run_a_tool(hutch, apis, ids_of, None, 3000)
+            held = Run(2, 10, ids_of, shots_hz=RATE_HZ)
+            later = delays("pulse_id", held.ids[-50:], 1.0, None)
+            turn = await apis[0].later_values.take_turn(ValuesCall(later.by, later.keys))
+        sheet = pack_values(later.keys, {"delay_ps": 1.0}, "pulse_id", 1, turn.run, turn.moment)
+        assert (held.delays_given([sheet])[-50:] == 1).all()
+
+    hutch.run(story)
+
+
 class Run:
     """A minute of shots, from this second of the day on."""
 
-    def __init__(self, number, from_s, ids_of):
-        self.number, self.frames = number, np.arange(60 * SHOTS_HZ)
-        self.ids = ids_of(from_s * SHOTS_HZ + self.frames)
+    def __init__(self, number, from_s, ids_of, shots_hz=SHOTS_HZ):
+        self.number, self.frames = number, np.arange(60 * shots_hz)
+        self.ids = ids_of(from_s * shots_hz + self.frames)
 
     def ids_up_to(self, end):
         _add(

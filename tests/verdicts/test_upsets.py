@@ -60,7 +60,6 @@ def test_a_rough_jet_is_feared_as_much_after_a_drifting_one_as_after_a_calm_one(
     assert fear(0.46) == pytest.approx(fear(0.0), rel=0.01)
 
 
-@cache
 def twofold_changes_behind_the_dip():
     return changes_of("behind the dip", runs=2, moves=10, stay_s=15)
 

@@ -138,11 +138,20 @@ class LaterValueSaver:
         # Ids that have only just passed are those of the newest run, even if an earlier run had them too.
         if come_round or (len(keys) < MOST_KEYS_SHOWN and ids.have(keys, frame - reach).all()):
             return ids.run, moment
-        if moment.due_from_frame is not None or not ids.head or not due_ids.may_come_round(ids.head, rate_hz):
+        if not ids.head or not due_ids.may_come_round(ids.head, rate_hz):
             return None, moment
-        if not await self._ids_rise_up_to(ids.run, ids.head):
-            return None, replace(moment, reach_frames=0)
-        return None, replace(moment, have_passed=bool(keys.max() <= ids.head.id))
+        return None, await self._across_runs(moment, ids.head, keys)
+
+    async def _across_runs(self, moment: Moment, head: Head, keys: Table) -> Moment:
+        """How far a call without a run reaches, if its ids may come round."""
+        ahead = math.ceil((int(keys.max()) - head.id) / head.ids_a_frame)  # In frames.
+        if moment.due_from_frame is None:
+            if await self._ids_rise_up_to(moment.run, head):
+                return replace(moment, have_passed=ahead <= 0)
+            return replace(moment, reach_frames=0)
+        if ahead > moment.reach_frames and await self._ids_rise_up_to(moment.run, head):
+            return replace(moment, reach_frames=min(ahead, 1 << 60))  # The next run's frames may be held up.
+        return moment
 
     async def _due_from(self, ids: RunIds, head: Head, keys: Table) -> int | None:
         """As `due_ids.due_from`. But once a tool has run on, a call is about the present pulses unless it is a long
