@@ -59,6 +59,17 @@ def test_the_first_swings_of_a_jet_that_a_move_has_made_rough_and_slow_seldom_ge
     assert sum(bool(play(case, run, 904417, direct=True, sparing=True)[0].wrong) for run in runs) < 5
 
 
+def test_a_change_that_one_swing_of_a_rough_jet_could_make_must_outlast_such_a_swing():
+    def wandering(slices, phase):
+        return 0.1 * np.exp(0.1 * np.sqrt(2) * np.sin(np.arange(slices) * 0.105 + phase))
+
+    stay(review := VerdictState(GRID), 0, wandering(600, 0))
+    first, *halves_of_seconds = np.split(1.45 * wandering(200, 1), 20)
+    hand = stay(review, 1, first)
+    calls = [go_on(hand, each).verdict.hit_rate for each in halves_of_seconds]
+    assert set(calls[:14]) == {"undecided"} and calls[-1] == "better"
+
+
 @pytest.mark.parametrize("declared_s", [0.5, 3.0])
 def test_an_upset_that_holds_for_all_of_the_declared_time_gets_no_verdict(declared_s):
     case = CASES["halved for 1 s"]
