@@ -4,6 +4,8 @@ python -m benchmarks.verdicts.false_verdicts [NUMBER ...] [--moves N] [--trace F
 
 Each jet is played with the `upset_s` that its case declares, with the default wait, and with no wait unless its moves
 upset it or make it rougher. It fails if the upper 95% limit of any share exceeds what is allowed.
+
+`--record` plays only the cases that `RECORD` lacks, and adds each as it ends. Empty that file if the model changes.
 """
 
 import argparse
@@ -29,6 +31,8 @@ from benchmarks.verdicts.cases import Case
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.looking import WatchedShift
 from benchmarks.verdicts.watch import METRICS, Change, begin, play, watch
+
+RECORD = Path(__file__).parents[2] / "docs/reference/false-verdicts.txt"
 
 
 def all_cases(traces: list[Path]) -> list[Case]:
@@ -139,6 +143,7 @@ def upper_limit(moves: np.ndarray, false: np.ndarray) -> float:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.verdicts.false_verdicts")
     parser.add_argument("numbers", nargs="*", type=int, help="the cases to play, in this order")
+    parser.add_argument("--record", action="store_true", help="go on with the published sweep")
     parser.add_argument("--moves", type=int, default=1000, help="idle ones, for each jet and knob")
     parser.add_argument("--trace", type=Path, action="append", default=[], help="a run's hits")
     parser.add_argument("--only", default="", help="the cases whose name has a match of this expression")
@@ -153,6 +158,8 @@ def main() -> int:
     numbered = [it for it in enumerate(all_cases(options.trace)) if re.search(options.only, name_of(it[1]))]
     if options.numbers:
         numbered = [(number, dict(numbered)[number]) for number in options.numbers]
+    if options.record:
+        numbered = [it for it in numbered if f"  {name_of(it[1])}\n" not in RECORD.read_text()]
     warm_up()
     compile_kernels()
     play(
@@ -172,11 +179,11 @@ def main() -> int:
             moves, false, *by_metric, cpu_s = counts.sum(axis=0).astype(int).tolist()
             limit, each = upper_limit(*counts.T[:2]), "/".join(map(str, by_metric))
             most = max(most, limit)
-            print(
-                f"{number:3} {false / moves:5.1%} (under {limit:5.1%}) {false:3} of {moves:4} {each:12}"
-                f" {cpu_s:4} s  {name_of(case)}",
-                flush=True,
-            )
+            figures = f"{false / moves:5.1%} (under {limit:5.1%}) {false:3} of {moves:4} {each:12}"
+            print(f"{number:3} {figures} {cpu_s:4} s  {name_of(case)}", flush=True)
+            if options.record:
+                with RECORD.open("a") as record:
+                    print(f"{figures} seed {options.seed:<10}  {name_of(case)}", file=record)
     return int(most > ALLOWED)
 
 

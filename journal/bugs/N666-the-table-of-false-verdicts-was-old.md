@@ -29,3 +29,6 @@ Recorded runs were not played. On `long drop-outs` the intervals of hit rate and
 [A later sweep](../checking-the-five-percent.md) gave the 16 hardest cases 1,000 idle moves, and most others 100 to 300. All of them at 1,000 would take about 20 hours of a core.
 
 The weights [changed once more](../the-last-cases-over-five-percent.md), after which seven cases had 1,000 idle moves.
+
+[The newest sweep](../the-five-percent-by-its-upper-limit.md) judges by the upper limit. It found the rough jet at 5.0%, which is fixed, and then played the most doubtful cases for 1,000 moves each, on new seeds (N3047).
+The tests now compare the manual with that sweep's record, and the expected failure asks for every case.

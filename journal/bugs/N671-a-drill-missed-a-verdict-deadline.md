@@ -37,3 +37,5 @@ So [the fear of slower upsets stays](../one-model-for-verdicts.md#should-a-decla
 Today's fears leave the jets with a wrong declaration [at up to 5%](../checking-the-five-percent.md), so they cannot be lowered. The deadline and the 5% on those jets exclude each other.
 
 **For release 0.7.0.** Two runs, which shared a machine and were short of processor time, had 60% and 90% of their verdicts on time. The halved hit rate took 2.4 s in both.
+
+**Since the 5% is held to its upper limit,** [the same changes](../the-five-percent-by-its-upper-limit.md#what-it-costs) take 2.0, 3.3 and 11 s. The case `salt-hutch` of `test_a_twofold_change_is_called_under_salt_or_ice` is an expected failure too.
