@@ -251,7 +251,7 @@ def test_so_it_is_if_short_acquisitions_follow_each_other_at_once(seed, kinds):
 
 
 @pytest.mark.parametrize("kinds", [(), FAULTS], ids=" ".join)
-@pytest.mark.parametrize("seed", range(9))
+@pytest.mark.parametrize("seed", [*range(9), 256])
 def test_no_tag_is_wrong_however_often_first_and_last_frames_are_lost(seed, kinds):
     drawn_quickly(seed, kinds, loses=True).check_tags()
 

@@ -46,7 +46,7 @@ class Acquisition(msgspec.Struct, frozen=True):
     # Its first number, if it was joined from ports with different ids, as after the restart of a receiver.
     ids_differed_from: int | None = None
     lasted_s: float = 0.0  # The timestamp of its latest frame, when the note was made.
-    ran_on: bool | None = None  # Whether its numbers are above those of the one before, if there was one.
+    ran_on: bool | None = None  # See `phase`.
     has_phase: bool = (
         True  # Otherwise earlier shots may have been missed. With several machines, their run says.
     )
@@ -196,7 +196,7 @@ class Acquisitions:
             origin,
             stretch.acquisition_id,
             under_way=True,
-            ran_on=stretch.first_number > used if self.latest.name else None,
+            ran_on=phase.runs_on(stretch.first_number, used, [due]),
             has_phase=has_phase,
         )
         self._last, self._last_time_s, self._lasted_s = None, 0.0, 0.0

@@ -82,7 +82,10 @@ class Matching:
         lowest = first_number = min(firsts)
         lead_s = min((it.lead_s for it in fellows if it.first_number == lowest), default=math.inf)
         before = [it for run, it in runs if run.serial == serial]
-        due = {*map(_number_after, before), *(it.number_due for it in fellows)}
+        used = max((it.latest.number for it in before), default=0)
+        due = {
+            it for it in (*map(_number_after, before), *(it.number_due for it in fellows)) if it and it > used
+        }
         # If only the count of ends parts it from the run before, an end that was lost could shift its tags.
         if before and all(self._headers_fit(own, it) for it in before):
             due = set()
@@ -101,7 +104,7 @@ class Matching:
         # Release 0.7 does not tell where its acquisitions end, and tags its own frames in any case.
         has_phase = bool(other_firsts) or phase.is_first_shot(lowest, lead_s, self.rate_hz, due)
         key = f"{own.key.rpartition('/')[0]}/{serial}"
-        ran_on = first_number > max(it.latest.number for it in before) if before else None
+        ran_on = phase.runs_on(first_number, used, due)
         return SharedRun(key, serial, first_number, first_number == lowest, has_phase, ran_on)
 
     def fit(self, one: Claim, other: Claim) -> bool:

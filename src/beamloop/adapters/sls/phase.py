@@ -30,8 +30,15 @@ def is_first_shot(number: int, lead_s: float, rate_hz: float, due: Collection[in
     return number == 1 or number in due or leaves_no_time(lead_s, rate_hz)
 
 
+def runs_on(first: int, used: int, due: Collection[int | None]) -> bool | None:
+    """Whether the numbers have run on from the acquisition before, or else fallen. None if nothing shows either."""
+    if first in due:
+        return True
+    return None if first > used else False
+
+
 def number_after(first: int, last: int, ran_on: bool | None) -> int | None:
-    """The first number that would show the next acquisition to be whole. `ran_on` is None if none came before this one.
+    """The first number that would show the next acquisition to be whole. `ran_on` is from `runs_on`.
 
     `first` and `last` are one machine's. Where numbers are set back, an acquisition seems to run on if a machine has
     not heard of as many of its frames as this one had.

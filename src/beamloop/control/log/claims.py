@@ -38,7 +38,7 @@ class SharedRun(msgspec.Struct, frozen=True):
     first_number: int
     is_exact: bool = True  # Otherwise the acquisition may have begun some numbers later.
     has_phase: bool = True  # Otherwise it may have begun with shots that no machine caught.
-    ran_on: bool | None = None  # Whether its numbers are above those of the run before, if that is known.
+    ran_on: bool | None = None  # See `adapters.sls.phase`.
 
 
 class Stamp(msgspec.Struct, frozen=True, array_like=True):
