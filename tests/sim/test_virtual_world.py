@@ -95,3 +95,18 @@ def test_a_bug_in_any_process_fails_the_run():
     world = World()
     with pytest.raises(ZeroDivisionError):
         world.run(story())
+
+
+def test_each_host_can_have_a_wall_clock_of_its_own_which_a_restart_keeps():
+    world, names = World(0), ["a", "b", "c", "d"]
+    world.clocks_differ_s = 1000
+
+    async def story():
+        before = [world.host(it).unix_time() for it in names]
+        assert len(set(before)) == len(names)
+        for name in names:
+            world.kill(name)
+        await asyncio.sleep(5)
+        assert [world.host(it).unix_time() for it in names] == pytest.approx([it + 5 for it in before])
+
+    world.run(story())

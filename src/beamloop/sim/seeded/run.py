@@ -53,6 +53,7 @@ from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 # From this seed on, whole roles are lost at once, frames may be very late, and a viewer watches past epochs.
 HARSH_FROM = 1_000_000
 RATE_HZ = 200.0
+CLOCKS_DIFFER_S = 3, 100, 10_000
 TROUBLE_S = 8.0  # Faults begin, and people steer, during this time.
 RECOVERY_S = 20.0  # After the last fault, results must be fresh again within this time.
 DRAIN_S = 120.0  # After the last frame, every epoch must be final and every record have two copies.
@@ -114,6 +115,7 @@ class _WatchedFile(VirtualFile):
 class _Run:
     def __init__(self, seed: int, focus: Focus) -> None:
         self._world = world = World(seed)
+        world.clocks_differ_s = CLOCKS_DIFFER_S[seed % len(CLOCKS_DIFFER_S)]
         self._cluster = cluster = with_shared_machines(_draw_cluster(world.random, seed), seed)
         world.data = cluster.experiment_path
         self._traffic = scenario.Traffic(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import zlib
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from contextlib import asynccontextmanager, closing, suppress
@@ -86,7 +87,7 @@ class VirtualHost:
         return self._world.now() + self._clock_offset_s
 
     def unix_time(self) -> float:
-        return self._world.now()
+        return self._world.now() + self._world.clock_error_s(self.name)
 
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """The work happens at one instant, but its syncs take hold only when their time has passed."""
@@ -198,6 +199,7 @@ async def _serve(handler: Handler, connection: Connection) -> None:
 class World:
     def __init__(self, seed: int = 0) -> None:
         self.seed = seed
+        self.clocks_differ_s = 0  # By up to so much, the hosts' wall clocks are ahead of `now`.
         self.data = ""  # The data folder that the cluster file of each new host names.
         self.random = Random(seed)
         self.loop = VirtualLoop()
@@ -218,6 +220,10 @@ class World:
 
     def now(self) -> float:
         return self.loop.time()
+
+    def clock_error_s(self, name: str) -> int:
+        """It outlasts a restart. Whole seconds leave in place what is timed by the ticks of the wall clock."""
+        return zlib.crc32(f"{name} {self.seed}".encode()) % (self.clocks_differ_s + 1)
 
     def run(self, story: Coroutine[Any, Any, T]) -> T:
         """Run `story` to its end, then end every process. The disks stay, to be inspected."""
