@@ -243,6 +243,19 @@ def test_a_stop_that_one_knob_has_failed_is_not_repeated_to_those_that_obeyed():
     assert calls == ["halt for a", "b", "b"]
 
 
+def test_a_stop_is_refused_while_somebody_else_moves_a_knob_that_cannot_be_stopped():
+    now_s = [0.0]
+    knobs = PlainKnobs(INSTRUMENT, {"jet_um": (lambda: min(now_s[-1], 1.0), print)}, lambda: now_s[-1])
+    for time_s in 0.5, 1.0:
+        now_s.append(time_s)
+        knobs.read()
+    with pytest.raises(Refused, match="jet_um has no function that stops it"):
+        knobs.stop("under way")
+    now_s.append(1.5)
+    knobs.read()
+    knobs.stop("at rest")
+
+
 def test_a_stop_is_refused_while_a_knob_that_cannot_be_stopped_is_moving():
     arrived = threading.Event()
     knobs = PlainKnobs(INSTRUMENT, {"jet_um": (float, lambda _: arrived.wait())})

@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 
 WATCH_EVERY_S, LONGEST_UNSEEN_S = 0.05, 1.0
 STOPS_KEPT = 64
+MOVING_FOR_S = 0.3  # After its position has changed, a knob may still be moving.
 
 
 class _Functions(NamedTuple):
@@ -48,7 +49,7 @@ class PlainKnobs:
                 raise InputError(f"The knob {name} needs the functions (get, set) or (get, set, stop).")
         self._functions = {name: _Functions(*own) for name, own in functions.items()}
         self._positions: Setting = {}  # Where each knob was last seen to have moved to.
-        self._moves = Counter[str]()
+        self._moves, self._moved_at = Counter[str](), dict.fromkeys(functions, -math.inf)
         self._setting: dict[str, threading.Thread] = {}
         # By knob: the newest stops that it has obeyed. One that another knob has failed comes again.
         self._obeyed = {name: deque[str]([], STOPS_KEPT) for name in functions}
@@ -78,6 +79,7 @@ class PlainKnobs:
                 self._positions.setdefault(name, value), value, self._configs[name].tolerance
             ):
                 self._positions[name], self._has_moved = value, True
+                self._moved_at[name] = self._seen_at
                 self._moves[name] += 1
         return values
 
@@ -100,13 +102,17 @@ class PlainKnobs:
                 if stop := self._functions[name].stop:
                     stop()
                     self._obeyed[name].append(command)
-                elif name in self._setting and self._setting[name].is_alive():
-                    failures.append(f"The knob {name} has no function that stops it, so its move goes on.")
+                elif self._may_be_moving(name):
+                    failures.append(f"The knob {name} has no function that stops it, so it may still be moving.")
             except Exception as error:  # The others must still be stopped.
                 log.exception("the function that stops %s has failed", name)
                 failures.append(f"The function that stops {name} has failed with {error!r}.")
         if failures:
             raise Refused(" ".join(failures))
+
+    def _may_be_moving(self, name: str) -> bool:
+        is_being_set = name in self._setting and self._setting[name].is_alive()
+        return is_being_set or self._now() < self._moved_at[name] + MOVING_FOR_S
 
     def _position_of(self, name: str) -> float | str:
         try:
