@@ -103,7 +103,9 @@ class PlainKnobs:
                     stop()
                     self._obeyed[name].append(command)
                 elif self._may_be_moving(name):
-                    failures.append(f"The knob {name} has no function that stops it, so it may still be moving.")
+                    failures.append(
+                        f"The knob {name} has no function that stops it, so it may still be moving."
+                    )
             except Exception as error:  # The others must still be stopped.
                 log.exception("the function that stops %s has failed", name)
                 failures.append(f"The function that stops {name} has failed with {error!r}.")
