@@ -133,8 +133,11 @@ def test_only_an_experiment_that_began_with_signatures_requires_them_unasked(mon
 
     async def story():
         await asyncio.sleep(10)
-        stored_format = bench.world.hosts["edge0"].membership.members.known.stored_format
-        assert stored_format == (SIGNED_FORMAT if first_format == SIGNED_FORMAT else 1)
+        known = bench.world.hosts["edge0"].membership.members.known
+        assert known.signed == (first_format == SIGNED_FORMAT)
+        assert known.stored_format == (
+            3 if known.signed else 1
+        )  # A sender of release 0.7 refuses any later one.
 
     bench.run(story)
 

@@ -69,10 +69,20 @@ class MemberList(msgspec.Struct, frozen=True):
     stored_format: int = (
         1  # What every node may write, and must be able to read. Only the operator raises it.
     )
+    # `SIGNED_FORMAT` is noted apart, since senders and workers of release 0.7 refuse a folder with a later format.
+    signed: bool = False
+
+    @property
+    def format_in_use(self) -> int:
+        return max(self.stored_format, SIGNED_FORMAT if self.signed else 1)
+
+    def raised_to(self, number: int) -> "MemberList":
+        stored_format = max(self.stored_format, number - 1 if number == SIGNED_FORMAT else number)
+        return replace(self, stored_format=stored_format, signed=self.signed or number >= SIGNED_FORMAT)
 
     def joined(self, other: "MemberList") -> "MemberList":
         """With the later of each entry, and the higher format."""
-        return replace(self.merged(other.entries), stored_format=max(self.stored_format, other.stored_format))
+        return self.merged(other.entries).raised_to(other.format_in_use)
 
     def require_known_format(self) -> None:
         """Raises `InputError` if this build is too old for the experiment."""

@@ -12,7 +12,6 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
-from beamloop.config.members import SIGNED_FORMAT
 from beamloop.errors import Unreachable
 from beamloop.model.alarms import Alarm, Code
 from beamloop.net.members import Members
@@ -74,7 +73,7 @@ class Membership:
 
     def lacks_proof(self, given: bytes, wanted: bytes) -> bool:
         """For a proof that release 0.7 does not give. It is asked for once the stored format has been raised."""
-        is_needed = self.members.known.stored_format >= SIGNED_FORMAT and bool(wanted)
+        is_needed = self.members.known.signed and bool(wanted)
         return is_needed and not hmac.compare_digest(given, wanted)
 
     @property

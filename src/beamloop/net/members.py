@@ -37,8 +37,8 @@ class Members:
 
     def raise_format(self, stored_format: int) -> None:
         """Call it before storing something that only builds with this format can read."""
-        if self.known.stored_format < stored_format:
-            self.learn(MemberList(stored_format=stored_format))
+        if self.known.format_in_use < stored_format:
+            self.learn(MemberList().raised_to(stored_format))
 
     def refusal(self, name: str) -> str:
         """Why this node takes nothing new. Empty if it is active."""

@@ -159,7 +159,7 @@ class MembershipDriver:
         """An experiment that began with signatures has no release to go back to, so it waits for no operator."""
         if first_format < SIGNED_FORMAT or not self._host.membership.centre_secret:
             return
-        while self._members.known.stored_format < SIGNED_FORMAT:
+        while not self._members.known.signed:
             await asyncio.sleep(IDLE_EVERY_S)
             with suppress(BeamloopError):
                 await self.raise_format(first_format)
@@ -170,13 +170,13 @@ class MembershipDriver:
         while True:
             stored, known = await self._read_store(), self._members.known
             nodes = [it for it in known.with_all(self._cluster).node if known.stage(it.name) != Stage.RETIRED]
-            newest = max(await common_format(self._host, nodes, at_most), known.stored_format)
-            if self._cluster.store.endpoints and known.stored_format < SIGNED_FORMAT <= newest:
+            newest = max(await common_format(self._host, nodes, at_most), known.format_in_use)
+            if self._cluster.store.endpoints and known.format_in_use < SIGNED_FORMAT <= newest:
                 signer = self._caller(self._cluster.nodes("store")[0])
                 await signer.call(SignEntries(), Done, timeout_s=SIGNED_WITHIN_S)
-            if await self._write_store(stored, raised := replace(known, stored_format=newest)):
+            if await self._write_store(stored, raised := known.raised_to(newest)):
                 self._members.learn(raised)
-                return FormatRaised(known.stored_format, newest)
+                return FormatRaised(known.format_in_use, newest)
 
     async def _decide(self, choose: Callable[[MemberList], Member]) -> Member:
         """Commit the entry that `choose` gives for the newest list. Nobody hears of it before that."""
@@ -329,7 +329,7 @@ class MembershipDriver:
         while True:
             known = self._members.known
             roles: tuple[str, ...] = ("edge", "ledger", "agent") if known != MemberList() else ("edge",)
-            if self._cluster.store.endpoints and known.stored_format >= SIGNED_FORMAT:
+            if self._cluster.store.endpoints and known.signed:
                 roles += ("store",)
             await self._tell([node for node in known.with_all(self._cluster).node if node.role in roles])
             with suppress(TimeoutError):

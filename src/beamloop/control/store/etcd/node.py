@@ -7,7 +7,6 @@ from functools import partial
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.instrument import StoreConfig
-from beamloop.config.members import SIGNED_FORMAT
 from beamloop.control.members.client import discover
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.store.etcd.database import DOUBT_S, AskDigest, Digest, EtcdDatabase
@@ -74,7 +73,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> No
         else:
             router.call(SignEntries, sign_entries)
             hear_members(router, host)
-            if host.membership.members.known.stored_format < SIGNED_FORMAT:
+            if not host.membership.members.known.signed:
                 await discover(host, cluster)  # This node's disk may be new.
         async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
             tasks.create_task(housekeeper.keep_looking())
@@ -92,7 +91,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> No
 
 async def _require_signatures_once_raised(members: Members, database: EtcdDatabase) -> None:
     """Only for an existing etcd. To write to the store nodes' own members takes the hutch's key."""
-    while members.known.stored_format < SIGNED_FORMAT:
+    while not members.known.signed:
         await members.changed_from(members.known)
     database.require_signatures()
 
