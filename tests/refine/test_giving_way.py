@@ -11,7 +11,7 @@ import pytest
 from beamloop.net import core_claims
 from beamloop.net.core_claims import CLAIM_LASTS_S, CoreClaims
 from beamloop.refine.protocol import Priority
-from beamloop.refine.slots import MOST_GIVEN_S, TRICKLE_EVERY_S, URGENT_PROCESSOR_S, URGENT_SHARE, Slots
+from beamloop.refine.slots import TRICKLE_EVERY_S, URGENT_PROCESSOR_S, URGENT_SHARE, Slots
 from tests.refine.test_brokers_and_workers import Site
 
 BACKFILL, URGENT = range(3000), range(5000, 5600)
@@ -82,7 +82,7 @@ def test_backfill_ends_on_a_machine_whose_lane_never_catches_up():
     async def story():
         claiming = asyncio.create_task(keep_claiming(site.world.hosts["worker0"], 100))
         site.submit(BACKFILL)
-        assert MOST_GIVEN_S + 10 < await site.answered(BACKFILL) < 100
+        assert 84 < await site.answered(BACKFILL) < 90  # Its 7.5 s of work end in the fourth turn.
         await claiming
 
     site.run(story)

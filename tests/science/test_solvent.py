@@ -112,6 +112,26 @@ def test_frames_are_judged_by_the_jet_of_their_own_time_when_newer_ones_are_redu
     assert off[jet == 0].mean() > 0.99 and off[jet == 1].mean() < 0.02
 
 
+@pytest.mark.parametrize("late_s", [0.0, 1.0])
+@pytest.mark.parametrize("frames", [100, 230, 500])
+def test_the_first_hits_of_a_jet_that_is_back_prove_no_sample_without_a_ring(late_s, frames):
+    jet = np.r_[np.ones(2000), np.arange(8000) // frames % 2]
+    hit_rate = np.where(np.arange(len(jet)) < 1000, 0.05, 0.9)
+    off = flagged(jet, hit_rate, order=with_a_backlog(late_s))
+    assert (~off[jet == 0]).sum() < 15 * 4000 / frames and off[jet == 1].mean() < 0.2
+
+
+@pytest.mark.parametrize("hit_rate", [0.02, 0.9, 1.0])
+def test_hits_whose_spots_give_them_a_ring_prove_a_sample_whose_blanks_have_none(hit_rate):
+    rows = np.zeros(6000, ROW)
+    hit = (np.random.default_rng(0).random(6000) < hit_rate) & (np.arange(6000) > 1100)
+    rows["monitor"], rows["background"], rows["n_found"], rows["signal"] = 1, 1, 30 * hit, 1e6 * hit
+    rows["solvent"] = 2 * (hit | (np.arange(6000) < 1000))
+    SolventRing(256 * 256).flag_absent(1, rows, 12)
+    off = rows["flags"] & RowFlag.NO_SOLVENT.value != 0
+    assert off[1002:1100].all() and not off[2500:].any()
+
+
 def test_hits_that_other_threads_always_overtake_still_prove_a_sample_without_a_ring():
     def hits_are_slower(rows):
         return np.argsort(rows["frame"] + 3.5 * (rows["n_found"] > 0))

@@ -36,6 +36,7 @@ _STATE = np.dtype(
         ("absent_from", "<i8"),  # The first frame of that row.
         ("hits_in_a_row", "<i8"),
         ("hits_flagged", "<i8"),
+        ("hit_had_ring", "?"),  # The last flagged frame was a hit with a ring of its own.
         ("hits", "<i8"),
         ("blanks_in_a_row", "<i8"),
         ("proved_by_hits", "?"),  # Crystals keep coming without a steady ring.
@@ -55,6 +56,7 @@ _END = np.dtype(
 _HEIGHTS = ["solvent", "background", "highest_solvent", "highest_background"]
 _MOST_AVERAGED = 64
 _STEADY_AFTER, _OFF_AFTER = 8, 2
+_LEAST_RING = 0.3  # Of its usual height.
 _HITS_THAT_PROVE_SAMPLE = 10
 _HITS_THAT_REPLACE_BLANKS = 64
 # The crystals have stopped after this many blanks in a row, and this many times the full jet's gap between two hits.
@@ -149,7 +151,7 @@ def _follow_ring(
         _count_gap(hit, state)
         if has_gone:
             # Crystals show that the sample is still there, so now it comes without a ring.
-            state["hits_flagged"] += hit
+            state["hits_flagged"] += _shows_sample_without_ring(hit, row["solvent"], state)
             if state["hits_flagged"] >= _HITS_THAT_PROVE_SAMPLE:
                 state["proved_by_hits"] = True
                 _learn_anew(state)
@@ -162,6 +164,15 @@ def _follow_ring(
             _observe(row["solvent"], row["background"], state)
             if state["absent_in_a_row"] == 1:
                 state["absent_from"] = row["frame"]
+
+
+@step(forceinline=True)
+def _shows_sample_without_ring(hit: bool, solvent: float, state: Any) -> bool:
+    """Hits with a ring may be those of a jet that is back. They count only once the next frame has no ring."""
+    has_ring = solvent >= _LEAST_RING * state["solvent"]
+    shows = hit or state["hit_had_ring"]
+    state["hit_had_ring"] = hit and has_ring
+    return bool(shows and (not has_ring or state["hits_in_a_row"] > _HITS_THAT_REPLACE_BLANKS))
 
 
 @step(forceinline=True)
@@ -225,7 +236,7 @@ def _observe(solvent: float, background: float, state: Any) -> None:
     dimmer = background / state["background"]
     absent = (
         state["averaged"] > 0
-        and solvent < 0.3 * state["solvent"]
+        and solvent < _LEAST_RING * state["solvent"]
         and (solvent < 0.6 * dimmer * state["solvent"] or dimmer < 0.05)
     )
     state["absent_in_a_row"] = state["absent_in_a_row"] + 1 if absent else 0
