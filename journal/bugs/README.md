@@ -38,7 +38,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N623](N623-raw-frames-lost-in-rolling-restarts.md) | 2 | fixed |
 | [N624](N624-reducer-crash-ends-the-sender.md) | 3 | open |
 | [N625](N625-held-functions-owned-their-pixels.md) | 2 | fixed |
-| [N626](N626-counter-that-reads-high.md) | 1 | open |
+| [N626](N626-counter-that-reads-high.md) | 1 | fixed |
 | [N627](N627-undeclared-lags.md) | 2 | fixed in part |
 | [N628](N628-series-got-a-second-run.md) | 1 | fixed |
 | [N629](N629-forgotten-series-was-never-counted.md) | 1 | fixed |
@@ -120,11 +120,11 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N705](N705-joining-gateway-took-drift-for-delay.md) | 3 | fixed |
 | [N706](N706-damaged-chunk-that-decodes.md) | L | beyond fixing |
 | [N707](N707-scales-and-masks-of-facilities.md) | 3 | fixed |
-| [N708](N708-the-centres-secret-can-make-up-records.md) | 2 | open |
-| [N709](N709-the-workers-secret-reads-any-archived-batch.md) | 3 | open |
-| [N710](N710-connections-within-a-site-are-not-encrypted.md) | 3 | open |
-| [N711](N711-local-users-on-loopback.md) | 2 | open |
-| [N712](N712-whoever-writes-to-etcd-can-move-motors.md) | 3 | open |
+| [N708](N708-the-centres-secret-can-make-up-records.md) | 2 | fixed in part |
+| [N709](N709-the-workers-secret-reads-any-archived-batch.md) | 3 | fixed in part |
+| [N710](N710-connections-within-a-site-are-not-encrypted.md) | 3 | fixed in part |
+| [N711](N711-local-users-on-loopback.md) | 2 | fixed in part |
+| [N712](N712-whoever-writes-to-etcd-can-move-motors.md) | 3 | fixed in part |
 | [N713](N713-changing-data-kept-the-tokens.md) | 1 | fixed |
 | [N714](N714-a-folder-without-both-stamps-passes-for-release-0-2.md) | 3 | open |
 | [N715](N715-a-missed-retire-kept-the-next-experiment-from-beginning.md) | 2 | fixed |
@@ -527,13 +527,14 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3019](N3019-a-refused-table-broke-off.md) | 2 | fixed |
 | [N3020](N3020-stale-while-a-backlog-clears.md) | 2 | fixed |
 | [N3022](N3022-the-first-result-waits-if-the-store-is-lost-just-after-an-upgrade.md) | 2 | open |
-| [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | 2 | open |
+| [N3023](N3023-a-hanging-disk-holds-up-the-ledgers-loop.md) | 2 | fixed in part |
 | [N3027](N3027-acquisitions-that-were-set-back-were-refused.md) | 2 | fixed in part |
 | [N3032](N3032-a-restarted-scan-was-called.md) | 2 | fixed |
 | [N3034](N3034-commissioning-found-upsets-that-were-not-there.md) | 2 | fixed |
 | [N3040](N3040-scales-of-a-time-series.md) | 2 | open |
-| [N3041](N3041-conditions-that-stay.md) | 2 | open |
-| [N3042](N3042-noise-as-hits.md) | 2 | open |
+| [N3041](N3041-conditions-that-stay.md) | 2 | fixed |
+| [N3042](N3042-noise-as-hits.md) | 2 | fixed |
+| [N3048](N3048-system-tests-on-few-cores.md) | 3 | fixed in part |
 | [N3051](N3051-gateways-that-were-cut-apart-made-two-runs.md) | 2 | fixed in part |
 | [N3101](N3101-pause-with-a-high-counter.md) | 1 | fixed in part |
 | [N3102](N3102-late-lane-stored-hits-as-blanks.md) | 1 | fixed |
@@ -627,8 +628,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3208](N3208-no-outlasts-its-cause.md) | 2 | fixed |
 | [N3209](N3209-events-keep-only-the-end.md) | 2 | fixed |
 | [N3210](N3210-not-enough-while-crystals-waited.md) | 2 | fixed |
-| [N3211](N3211-the-demo-cannot-show-jet-off.md) | 3 | open |
-| [N3212](N3212-logbook-hides-older-entries.md) | 3 | fixed in part |
+| [N3211](N3211-the-demo-cannot-show-jet-off.md) | 3 | fixed |
+| [N3212](N3212-logbook-hides-older-entries.md) | 3 | fixed |
 | [N3213](N3213-stopped-trial-is-said-to-have-kept-a-setting.md) | 3 | fixed |
 | [N3214](N3214-going-back-asks-for-a-default-threshold.md) | 3 | fixed |
 | [N3215](N3215-old-figures-stood-under-a-new-choice.md) | 3 | fixed |
@@ -695,7 +696,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | 2 | fixed in part |
 | [N3561](N3561-lost-pixels-dated-an-outage-from-the-start-of-its-epoch.md) | 2 | fixed |
 | [N3562](N3562-a-returning-api-process-prolonged-an-outage.md) | 2 | fixed |
-| [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | 3 | open |
+| [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | 3 | fixed |
 | [N3564](N3564-a-past-event-forgot-nodes-with-a-hyphen-in-their-names.md) | 3 | fixed |
 | [N3571](N3571-a-halt-that-failed-counted-as-carried-out.md) | 2 | fixed |
 | [N3572](N3572-wait-gave-up-on-a-knob-without-a-wait.md) | 2 | fixed |
@@ -705,7 +706,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3629](N3629-a-cancelled-task-left-its-work-unawaited.md) | 3 | fixed |
 | [N3630](N3630-a-slow-ledger-was-late-after-a-restore.md) | 3 | fixed in part |
 | [N3641](N3641-inherited-watermarks-were-too-young.md) | 3 | fixed |
-| [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md) | 1 | open |
+| [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md) | 1 | fixed |
 | [N3643](N3643-an-opening-waited-for-retired-nodes.md) | 3 | fixed |
 | [N3661](N3661-a-slow-backlog-silences-a-nodes-feed.md) | 2 | fixed |
 | [N3721](N3721-values-ahead-of-their-frames-reached-other-runs.md) | 1 | fixed |
@@ -717,3 +718,26 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3742](N3742-gateways-of-two-releases-split-an-acquisition.md) | 2 | fixed |
 | [N3761](N3761-status-hid-a-new-warning.md) | 3 | fixed |
 | [N3762](N3762-a-drained-node-said-that-it-was-not.md) | 3 | fixed |
+| [N3802](N3802-a-hit-that-was-reduced-twice-was-disputed.md) | 1 | fixed |
+| [N3803](N3803-a-backlog-made-frames-without-a-jet-blanks.md) | 1 | fixed |
+| [N3804](N3804-a-lack-of-memory-hung-a-lane.md) | 2 | fixed |
+| [N3822](N3822-a-slow-failure-passed-for-a-stop.md) | 2 | fixed |
+| [N3826](N3826-a-lane-idled-for-a-node-behind-a-narrow-path.md) | 3 | fixed |
+| [N3827](N3827-one-failing-knob-made-a-stop-halt-the-others-again.md) | 2 | fixed |
+| [N3842](N3842-a-dismissed-child-logged-a-traceback.md) | 3 | fixed |
+| [N3843](N3843-ice-hid-what-follow-lacked.md) | 2 | fixed |
+| [N3844](N3844-follow-forgot-added-archive-nodes.md) | 2 | fixed |
+| [N3861](N3861-counting-first-cost-pixels.md) | 1 | fixed |
+| [N3862](N3862-a-starved-archive-node-shut-its-window.md) | 3 | fixed |
+| [N3863](N3863-a-starved-reader-passed-for-a-full-network.md) | 3 | fixed |
+| [N3864](N3864-urgent-hits-starved-behind-a-lane.md) | 2 | fixed |
+| [N3865](N3865-backfill-took-cores-from-a-lane-after-20-s.md) | 2 | fixed |
+| [N3881](N3881-an-export-replaced-the-users-own-report.md) | 3 | fixed |
+| [N3882](N3882-a-node-raised-the-format-too-far.md) | 3 | fixed |
+| [N3901](N3901-a-knob-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
+| [N3902](N3902-a-wall-clock-let-a-move-pass-a-stop.md) | 2 | fixed |
+| [N3941](N3941-acknowledged-outage-hid-lost-pixels.md) | 2 | fixed |
+| [N3942](N3942-alarms-were-read-by-patterns.md) | 2 | fixed |
+| [N3943](N3943-yes-outlasted-a-loss.md) | 2 | fixed |
+| [N3944](N3944-a-stall-at-the-end-of-a-trigger-failed-the-scan.md) | 3 | fixed |
+| [N3945](N3945-late-frames-of-old-epochs-stayed-lost.md) | 3 | fixed |

@@ -18,14 +18,10 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N700](N700-duplicate-hid-a-lost-packet.md) | `adapters/jungfrau_stream::rows_that_repeat_an_earlier_frames_noise_are_masked_as_a_lost_packet` |
 | [N644](N644-client-turned-stale-late.md) | `api/stale_timer::a_result_is_given_as_stale_at_once_in_a_busy_process` |
 | [N639](N639-counter-that-falls-back.md) | `control/counter_glitches::frames_after_a_long_glitch_count_under_a_setting` |
-| [N626](N626-counter-that-reads-high.md) | `control/high_counter::a_counter_that_counts_on_in_a_pause_confirms_no_frame_before_it_is_taken` |
-| [N3642](N3642-a-slow-frame-clock-hid-a-high-counter.md) | `control/high_counter::timestamps_that_stood_still_in_a_pause_never_mislead` |
 | [N1841](N1841-a-short-series-ignores-the-counter-pv.md) | `control/counter_pv_series::the_pv_shows_the_lost_last_images_of_a_series_of_under_two_lags` |
 | [N311](N311-equal-short-series-went-to-transitions.md), [N636](N636-series-that-nothing-witnessed.md) | `control/counting_left_to_the_pv::short_series_of_one_length_are_counted_though_the_pv_never_changes` |
 | [N632](N632-returning-rack-commits-nothing.md) | `control/dead_racks::counting_goes_on_when_one_rack_returns_after_the_other_has_died` |
-| [N712](N712-whoever-writes-to-etcd-can-move-motors.md) | `control/etcd_harm::a_value_that_was_written_without_the_hutchs_secret_is_not_believed` |
 | [N708](N708-the-centres-secret-can-make-up-records.md) | `control/foreign_batches::the_centre_cannot_add_frames_to_a_stream_that_it_knows` |
-| [N709](N709-the-workers-secret-reads-any-archived-batch.md) | `control/foreign_batches::the_archive_gives_a_worker_only_the_frames_of_its_jobs` |
 | [N246](N246-a-backup-used-terms-again.md), [N641](N641-an-old-experiments-backup-lowers-versions.md) | `control/forgotten_runs::a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again` |
 | [N640](N640-runs-rested-on-wall-clocks.md) | `control/forgotten_runs::a_backup_that_is_put_back_with_its_clock_uses_no_run_again` |
 | [N655](N655-a-move-fails-if-the-agent-is-lost-as-it-sends-it.md) | `control/late_moves::a_move_is_made_though_agent_and_gateway_are_lost_as_it_is_sent` |
@@ -54,11 +50,8 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N637](N637-a-running-ratio-can-fall.md) | `ledger/missing::included_over_captured_never_falls_in_an_open_epoch` |
 | [N682](N682-weak-plates-beside-salt-were-neither-hits-nor-indexed.md) | `ledger/rechecks::a_weak_plate_with_full_circles_is_indexed_beside_salt` |
 | [N637](N637-a-running-ratio-can-fall.md) | `ledger/running_coverage::the_included_share_of_an_open_epoch_never_falls` |
-| [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::a_renamed_node_takes_copies_of_an_earlier_experiment` |
 | [N608](N608-folders-under-an-earlier-data-are-not-repaired.md) | `members/earlier_experiments::a_data_folder_that_nothing_has_noted_is_found_further_away` |
 | [N605](N605-nodes-wrongly-said-to-be-off.md) | `members/refusals::nodes_that_are_wrongly_said_to_be_off_acknowledge_nothing` |
-| [N711](N711-local-users-on-loopback.md) | `net/ranks::without_credentials_nobody_unknown_is_admitted` |
-| [N710](N710-connections-within-a-site-are-not-encrypted.md) | `net/ranks::a_connection_within_a_site_is_encrypted` |
 | [N706](N706-damaged-chunk-that-decodes.md) | `science/chunks::a_chunk_with_a_flipped_bit_among_its_literals_is_refused` |
 | [N685](N685-a-steady-crystal-of-single-pixels-is-taken-for-hot-pixels.md) | `science/detector_faults::a_crystal_whose_spots_light_one_pixel_may_stay_for_good` |
 | [7.18](7.18-false-peaks-at-steps.md), [N686](N686-a-bright-mottled-background-makes-hits.md) | `science/detector_faults::a_very_bright_background_that_is_mottled_by_a_twentieth_makes_no_hit` |
@@ -91,7 +84,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::twofold_changes_of_yield_are_called_in_time` |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::the_yield_follows_a_twofold_change_of_the_indexing_rate_in_time` |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::twofold_changes_on_a_calm_jet_are_called_within_two_seconds` |
-| [N2546](N2546-a-declaration-that-is-far-too-short.md) | `verdicts/upsets::nine_twofold_changes_in_ten_are_called_within_six_seconds_behind_the_first_dips` |
 | [N660](N660-limits-just-after-a-jump.md) | `verdicts/tune::the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump` |
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::a_tune_finds_a_faint_peak_without_a_ring` |
 | [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_is_listed_as_missing` |
@@ -103,9 +95,11 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3421](N3421-long-dips-among-few-hits-hide-a-change.md) | `verdicts/changes_behind_dips::most_twofold_changes_behind_a_sharp_upset_are_called` |
 | [N1154](N1154-drift-rounded-the-wrong-way.md) | `science/drifted_pedestal::a_whole_detector_that_has_fallen_in_very_bright_light_is_stored_rightly` |
 | [N1320](N1320-drift-within-a-module.md) | `science/pedestal_tracker::a_drift_in_bursts_hides_no_weak_spots` |
-| [N3041](N3041-conditions-that-stay.md) | `api/conditions::a_loss_that_has_been_acknowledged_asks_for_no_more_action` |
-| [N3042](N3042-noise-as-hits.md) | `api/conditions::a_threshold_that_makes_hits_of_noise_needs_attention` |
-| [N3211](N3211-the-demo-cannot-show-jet-off.md) | `sim/demo_jet::a_jet_far_from_the_beam_gives_no_solvent_ring` |
 | [N3557](N3557-faulty-pixels-passed-for-a-fall.md) | `science/drifted_pedestal::many_faulty_pixels_lift_no_small_module_in_faint_light` |
 | [N3554](N3554-a-shadow-passed-for-a-fall.md) | `science/drifted_pedestal::whole_photons_of_a_module_s_drift_are_taken_off_and_flagged` |
-| [N3563](N3563-the-upgrade-brings-back-acknowledged-outages.md) | `api/losses::a_loss_that_release_0_7_0_told_in_full_stays_acknowledged` |
+| [N1426](N1426-the-stop-of-an-ended-move-halts-a-turn-by-hand.md) | `control/halts::the_stop_of_a_move_that_ended_unseen_leaves_a_later_turn_by_hand_alone` |
+| [N3141](N3141-a-stop-acted-twice.md) | `control/halts::such_a_stop_is_not_written_again_to_a_record_that_a_person_has_started` |
+| [N3630](N3630-a-slow-ledger-was-late-after-a-restore.md) | `ledger/handover::slow_ledgers_publish_in_time_whatever_the_timing` |
+| [N2019](N2019-stale-at-five-times-the-capacity.md) | `edge/overload::results_stay_fresh_at_twelve_times_the_capacity_of_uneven_lanes` |
+| [N3342](N3342-quota-stopped-trimming.md) | `storage/what_the_edge_keeps::archived_pixels_are_trimmed_under_a_quota_that_the_file_system_does_not_show` |
+| [N621](N621-shortage-gives-up-pixels-that-had-room.md) | `edge/full_memory::a_surge_that_overflows_the_lane_but_not_the_ring_loses_nothing` |
