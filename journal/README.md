@@ -152,6 +152,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 
 - [An upset within its wait teaches nothing](upsets-teach-nothing.md)
 - [A wait belongs to its move](a-wait-belongs-to-its-move.md)
+- [The 5% of false verdicts, by its upper limit](the-five-percent-by-its-upper-limit.md)
 - [The last cases over 5% of false verdicts](the-last-cases-over-five-percent.md)
 - [A verdict judges the move, and not the minute](judging-the-move.md)
 - [Verdicts learn how the jet wanders, and keep every explanation alive](wander.md)
@@ -229,6 +230,7 @@ Entries tell what was true when they were written. [The manual](../docs/README.m
 - [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
 - [Tiers of tests, and cores of their own](test-tiers.md)
 - [One code for real machines and for a seeded simulation](seeded-simulation.md)
+- [Wrong wall clocks in the simulation](wall-clocks-in-the-simulation.md)
 - [Frames that are real enough, and cheaper than the pipeline](simulated-frames.md)
 - [Reading back and checking a long drill](drill-readback.md)
 - [A drill that several processes, and several machines, agree on](drill-runner.md)

@@ -73,7 +73,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N658](N658-stop-needed-the-store.md) | 1 | fixed |
 | [N659](N659-commands-of-different-clients-have-no-order-of-issue.md) | L | beyond fixing |
 | [N660](N660-limits-just-after-a-jump.md) | L | open |
-| [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
+| [N661](N661-hold-stayed-on-the-floor.md) | 2 | fixed in part |
 | [N662](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | beyond fixing |
 | [N664](N664-long-upsets-are-learnt-late.md) | L | beyond fixing |
@@ -534,6 +534,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3040](N3040-scales-of-a-time-series.md) | 2 | open |
 | [N3041](N3041-conditions-that-stay.md) | 2 | fixed |
 | [N3042](N3042-noise-as-hits.md) | 2 | fixed |
+| [N3043](N3043-the-demo-on-two-slow-cores.md) | 3 | open |
 | [N3048](N3048-system-tests-on-few-cores.md) | 3 | fixed in part |
 | [N3051](N3051-gateways-that-were-cut-apart-made-two-runs.md) | 2 | fixed in part |
 | [N3101](N3101-pause-with-a-high-counter.md) | 1 | fixed in part |
@@ -718,12 +719,16 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3742](N3742-gateways-of-two-releases-split-an-acquisition.md) | 2 | fixed |
 | [N3761](N3761-status-hid-a-new-warning.md) | 3 | fixed |
 | [N3762](N3762-a-drained-node-said-that-it-was-not.md) | 3 | fixed |
+| [N3801](N3821-fresh-results-had-an-old-hit-rate.md) | 3 | fixed in part |
 | [N3802](N3802-a-hit-that-was-reduced-twice-was-disputed.md) | 1 | fixed |
 | [N3803](N3803-a-backlog-made-frames-without-a-jet-blanks.md) | 1 | fixed |
 | [N3804](N3804-a-lack-of-memory-hung-a-lane.md) | 2 | fixed |
+| [N3821](N3821-fresh-results-had-an-old-hit-rate.md) | 2 | fixed in part |
 | [N3822](N3822-a-slow-failure-passed-for-a-stop.md) | 2 | fixed |
+| [N3825](N3825-a-stray-id-cost-the-run-before-its-values.md) | 2 | fixed |
 | [N3826](N3826-a-lane-idled-for-a-node-behind-a-narrow-path.md) | 3 | fixed |
 | [N3827](N3827-one-failing-knob-made-a-stop-halt-the-others-again.md) | 2 | fixed |
+| [N3828](N3828-values-for-held-up-frames-were-lost.md) | 2 | fixed in part |
 | [N3842](N3842-a-dismissed-child-logged-a-traceback.md) | 3 | fixed |
 | [N3843](N3843-ice-hid-what-follow-lacked.md) | 2 | fixed |
 | [N3844](N3844-follow-forgot-added-archive-nodes.md) | 2 | fixed |
@@ -734,10 +739,17 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3865](N3865-backfill-took-cores-from-a-lane-after-20-s.md) | 2 | fixed |
 | [N3881](N3881-an-export-replaced-the-users-own-report.md) | 3 | fixed |
 | [N3882](N3882-a-node-raised-the-format-too-far.md) | 3 | fixed |
+| [N3883](N3883-a-wait-for-a-core-skewed-a-disks-time.md) | 3 | fixed |
 | [N3901](N3901-a-knob-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
 | [N3902](N3902-a-wall-clock-let-a-move-pass-a-stop.md) | 2 | fixed |
+| [N3921](N3921-a-long-move-needs-a-larger-change.md) | 3 | open |
+| [N3922](N3922-quick-statement-credited-a-second-move.md) | 2 | fixed |
+| [N3923](N3923-commissioning-can-miss-a-lone-dip.md) | 3 | open |
 | [N3941](N3941-acknowledged-outage-hid-lost-pixels.md) | 2 | fixed |
 | [N3942](N3942-alarms-were-read-by-patterns.md) | 2 | fixed |
 | [N3943](N3943-yes-outlasted-a-loss.md) | 2 | fixed |
 | [N3944](N3944-a-stall-at-the-end-of-a-trigger-failed-the-scan.md) | 3 | fixed |
 | [N3945](N3945-late-frames-of-old-epochs-stayed-lost.md) | 3 | fixed |
+| [N3981](N3981-an-outside-move-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
+| [N3991](N3991-a-gateway-went-by-the-centres-secret.md) | 3 | fixed |
+| [N3992](N3992-senders-of-0-7-0-no-longer-started.md) | 3 | fixed |

@@ -85,7 +85,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::the_yield_follows_a_twofold_change_of_the_indexing_rate_in_time` |
 | [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/shift::twofold_changes_on_a_calm_jet_are_called_within_two_seconds` |
 | [N660](N660-limits-just-after-a-jump.md) | `verdicts/tune::the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump` |
-| [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::a_tune_finds_a_faint_peak_without_a_ring` |
 | [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::a_first_frame_that_no_receiver_caught_is_listed_as_missing` |
 | [N3741](N3741-a-dead-machines-last-frames-are-not-captured.md) | `adapters/jungfrau_shared_runs::the_last_frame_of_an_acquisition_is_listed_as_missing_though_its_machine_has_died` |
 | [N3010](N3010-near-misses-take-half-of-the-disk.md) | `edge/near_misses::near_misses_take_little_of_the_room_that_hits_may_need` |
@@ -103,3 +102,9 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N2019](N2019-stale-at-five-times-the-capacity.md) | `edge/overload::results_stay_fresh_at_twelve_times_the_capacity_of_uneven_lanes` |
 | [N3342](N3342-quota-stopped-trimming.md) | `storage/what_the_edge_keeps::archived_pixels_are_trimmed_under_a_quota_that_the_file_system_does_not_show` |
 | [N621](N621-shortage-gives-up-pixels-that-had-room.md) | `edge/full_memory::a_surge_that_overflows_the_lane_but_not_the_ring_loses_nothing` |
+| [N2546](N2546-a-declaration-that-is-far-too-short.md) | `verdicts/upsets::twofold_changes_are_called_in_time_behind_the_first_dips` |
+| [N671](N671-a-drill-missed-a-verdict-deadline.md) | `verdicts/screened::a_twofold_change_is_called_under_salt_or_ice` |
+| [N3921](N3921-a-long-move-needs-a-larger-change.md) | `verdicts/drift::nobody_is_told_that_waiting_will_not_help_while_a_steady_jet_can_still_bring_a_call` |
+| [N3923](N3923-commissioning-can-miss-a-lone-dip.md) | `api/commissioning::an_upset_of_the_indexing_rate_alone_is_found` |
+| [N3179](N3179-a-negative-monitor-was-said-to-read-zero.md) | `ledger/live_frames::bright_frames_with_a_negative_monitor_count_towards_the_hit_rate` |
+| [N3043](N3043-the-demo-on-two-slow-cores.md) | `api/demo::on_two_cores_a_trial_and_a_tune_come_to_their_answers` |
