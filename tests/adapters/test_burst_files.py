@@ -76,3 +76,13 @@ def test_cell_255_is_an_ordinary_one_in_a_detector_with_hundreds_of_cells(tmp_pa
         file["entry_1/cellId"] = np.arange(253, 257, dtype="u2")
     file = open_frames(tmp_path / "run.cxi", None)
     assert (file.events.tolist(), file.notes) == ([0, 1, 2, 3], ())
+
+
+def test_a_file_of_cell_255_alone_is_refused_only_if_its_pixels_are_zeros(tmp_path):
+    for counts in 0, 1:
+        with h5py.File(tmp_path / f"{counts}.cxi", "w") as file:
+            file["entry_1/data_1/data"] = np.full((4, 8, 16), counts, "u2")
+            file["entry_1/cellId"] = np.full(4, 255, "u2")
+    assert open_frames(tmp_path / "1.cxi", None).events.tolist() == [0, 1, 2, 3]
+    with pytest.raises(InputError, match="was missed"):
+        open_frames(tmp_path / "0.cxi", None)

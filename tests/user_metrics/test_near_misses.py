@@ -14,3 +14,12 @@ def test_a_function_of_the_blanks_photons_gets_no_near_miss():
     second = Second(records, np.zeros(3), marks, 0, (16, 16))
     assert second.among("blanks", with_pixels=False).tolist() == [0, 1, 2]
     assert second.among("blanks", with_pixels=True).tolist() == [1]
+
+
+def test_no_function_gets_the_peaks_that_were_found_under_the_mask_of_a_near_miss():
+    rows, peaks = np.zeros(2, ROW), np.zeros(5, PEAK)
+    rows["n_peaks"], rows["flags"], peaks["fs"] = [3, 2], [RowFlag.NEAR_MISS, RowFlag.HIT], range(5)
+    places = np.array([0, 3], [("first_peak", "<i8")])
+    second = Second(Records(Kind.FRAMES, 1, rows, peaks), places, np.full(2, Mark.USABLE.value), 0, (16, 16))
+    frames = [second.frame(index) for index in range(2)]
+    assert [(it.rows["n_peaks"].item(), it.details["fs"].tolist()) for it in frames] == [(0, []), (2, [3, 4])]

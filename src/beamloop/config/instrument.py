@@ -182,9 +182,9 @@ class InstrumentConfig(Section, frozen=True):
     as missing if they never arrive. There is no default, because not every IOC counts exposures. Set it if yours does
     (journal/counter-steps.md)."""
     standby_counters: tuple[str, ...] = ()
-    """The addresses of further DECTRIS gateways, which answer for `counter` so that a run goes on when its gateway
-    dies. Each needs its own address, so there is no default. Set it if a second machine can reach the detector
-    (journal/dectris-gateway.md)."""
+    """The addresses of further gateways, which answer for `counter` so that a run goes on when its gateway dies. A
+    DECTRIS detector's are spares: set it if a second machine can reach the detector (journal/dectris-gateway.md). A
+    JUNGFRAU's each take a share of the frames, in turn. Each needs its own address, so there is no default."""
     counter_ioc: str | None = None
     """The IPv4 address of the IOC that serves `counter_pv`, optionally with its port."""
     delivery: Literal["jet", "chip"] = "jet"

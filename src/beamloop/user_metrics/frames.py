@@ -67,7 +67,9 @@ class Second:
         )
 
     def frame(self, index: int) -> Records:
-        rows, first = self.records.rows[index : index + 1], int(self.places["first_peak"][index])
+        """A near miss has no peaks here, like any blank. Its stored ones were found without the masks."""
+        rows, first = self.records.rows[index : index + 1].copy(), int(self.places["first_peak"][index])
+        rows["n_peaks"][are_near_misses(rows)] = 0
         return replace(
             self.records, rows=rows, details=self.records.details[first : first + int(rows["n_peaks"][0])]
         )

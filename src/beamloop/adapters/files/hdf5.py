@@ -122,7 +122,7 @@ def open_hdf5(
         notes += tuple(_other_place(file, geometry, parts[0].series))
         events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
         listed = _listed_cells(file, series, ignored)
-        missed = np.zeros((series.count, 1), bool) if listed is None else _missed(listed)
+        missed = np.zeros((series.count, 1), bool) if listed is None else _missed(listed, file[series.stacks[0].name])
         if n_missed := int(missed[events].any(axis=1).sum()):
             if not (len(parts) == 1 and series.axes.modules and missed.shape[1] == series.stored_shape[0]):
                 # Nothing says which pixels are that module's.
@@ -330,10 +330,11 @@ def _listed_cells(file: Any, series: Series, ignored: Collection[str]) -> Array 
     return np.asarray(cells[()].reshape(series.count, -1))
 
 
-def _missed(cells: Array) -> Array:
+def _missed(cells: Array, frames: Any) -> Array:
     """An AGIPD, LPD or DSSC has hundreds of cells, and the number of no cell is an ordinary one there."""
     has_none = cells == _NO_CELL
-    return np.asarray(has_none & (cells[~has_none] < _JUNGFRAU_CELLS).all())
+    is_jungfrau = not frames[:1].any() if has_none.all() else (cells[~has_none] < _JUNGFRAU_CELLS).all()
+    return np.asarray(has_none & is_jungfrau)
 
 
 def _corrected(frame: Array, event: int, readers: list[_PartReader]) -> Array:
