@@ -53,6 +53,7 @@ An end that is sent twice reaches every machine, though, so claims now carry the
 
 ## Limits
 
+- A stall can [mix acquisitions with the same headers](bugs/N3961-like-acquisitions-in-a-stall.md).
 - Frames at the very start or end of an acquisition that no gateway heard of are [not captured](bugs/N3741-a-dead-machines-last-frames-are-not-captured.md).
 - With four or more edge nodes, two gateways that have no board in common make two runs.
 - Gateways of 0.7 [take part by their own rules](bugs/N3742-gateways-of-two-releases-split-an-acquisition.md), with those rules' faults.

@@ -29,6 +29,9 @@ True falls without a shadow are found as often as before, within two frames of 2
 
 **Tried.** The mean light beside the lowest pixels, with no test for lying together. The edges of a narrow shadow raise that mean, and 41 of the 120 true falls of the first row were missed.
 
+**Also tried.** Counting the two neighbours of each sampled pixel too, which narrows the allowance for chance. Of 700 frames of small modules at 1 to 5 photons, those stored wrongly
+fell from 90 to 61 with 3% of the pixels at -1, and from 27 to 15 with 2%. But missed falls of one photon rose from 94 to 99, and a fallen module needs more reads, so it was undone.
+
 **What is left.** The six frames all had 2 or 3 photons. There, 3% of the pixels at -1 are about as many as a fall by one photon would leave empty, so the counts fit both.
 Values that are all exactly -1 can do this to a large module too, though none did here. Masking the pixels avoids it.
 

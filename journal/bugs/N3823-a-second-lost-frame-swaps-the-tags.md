@@ -12,7 +12,7 @@
 
 **Fix.** Both are deleted. A run has tags only if a frame before its first would have had the number 0, a number of the acquisition before, or no time.
 The second of these no longer counts where numbers are set back, since an acquisition that lacks its first frame seems to run on from a single shot.
-Nor does it count after a first acquisition that gave each machine only one frame, which a further draw of the property test showed.
+Nor does it count after a first acquisition that gave each machine only one frame, and only the highest number of all machines counts. Further draws of the property test showed both.
 
 **Test.** `test_no_tag_is_wrong_however_often_first_and_last_frames_are_lost`, with one to three machines.
 

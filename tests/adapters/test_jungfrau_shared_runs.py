@@ -461,3 +461,24 @@ def test_the_gateways_are_upgraded_in_turn_within_acquisitions_and_between_them(
             await asyncio.sleep(1.2)
 
     assert not site.play(story).check()
+
+
+@pytest.mark.xfail(strict=False, reason="It takes a race of two ballots, which this draw may come to miss.")
+def test_a_machine_that_is_held_up_does_not_exchange_two_acquisitions_with_the_same_headers():
+    drawn_quickly(157, ("stall",)).check()
+
+
+@pytest.mark.xfail(strict=True, reason="A port that lacks a whole acquisition counts one fall too few.")
+def test_a_held_up_gateway_does_not_join_a_single_shot_that_one_port_lacks_with_the_next_acquisition():
+    site = Site(0, 1, n_ports=2)
+    site.habit, site.first_number, site.delay_s, site.last_period_s = "set back", 1, 0, 0.001
+
+    async def story():
+        await site.acquire(2)
+        stalling = asyncio.create_task(site.suffer("stall", 0, 2))
+        await asyncio.sleep(0.1)
+        for site.lacks_last, count in (True, 1), (False, 20):
+            await site.acquire(count)
+        await stalling
+
+    site.play(story).check()
