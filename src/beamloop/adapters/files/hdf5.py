@@ -122,7 +122,11 @@ def open_hdf5(
         notes += tuple(_other_place(file, geometry, parts[0].series))
         events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
         listed = _listed_cells(file, series, ignored)
-        missed = np.zeros((series.count, 1), bool) if listed is None else _missed(listed, file[series.stacks[0].name])
+        missed = (
+            np.zeros((series.count, 1), bool)
+            if listed is None
+            else _missed(listed, file[series.stacks[0].name])
+        )
         if n_missed := int(missed[events].any(axis=1).sum()):
             if not (len(parts) == 1 and series.axes.modules and missed.shape[1] == series.stored_shape[0]):
                 # Nothing says which pixels are that module's.
