@@ -15,9 +15,11 @@ from beamloop.control.store import Store
 from beamloop.control.store.etcd.membership import AskStanding, Standing
 from beamloop.control.store.etcd.values import believed, checked, with_checksum, with_signature
 from beamloop.control.store.protocol import SEAL_KEY, SignEntries
+from beamloop.deploy.roles import reader_of
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.net.calls import Caller, Done
 from beamloop.net.experiment import Membership
+from beamloop.net.trust.credentials import make_credentials
 from beamloop.net.trust.local_user import kernel_tells_users
 from tests.control.stores import RealStores, needs_etcd, patiently
 from tests.control.test_etcd import folder, opened, put
@@ -192,4 +194,28 @@ def test_an_existing_etcd_is_signed_while_in_use_and_then_believes_nobody_else(t
 
     with etcd(tmp_path) as url:
         stores, is_signed = RealStores("etcd", tmp_path, credentials=True, endpoints=(url,)), asyncio.Event()
+        stores.run(story)
+
+
+@pytest.mark.system
+@needs_etcd
+def test_after_a_change_of_secret_its_entries_are_believed_only_for_reading(tmp_path):
+    async def story(store):
+        await put(store, value=b"precious")
+        with closing(Caller(stores.host("agent"), stores.cluster.named("store0").address)) as caller:
+            await patiently(lambda: caller.call(SignEntries(), Done, timeout_s=60))
+        await stores.stop(*stores.names)
+        earlier = (tmp_path / "credentials/node.secret").read_bytes()
+        (make_credentials(tmp_path / "credentials").folder / "earlier.secret").write_bytes(earlier)
+        stores.start("store0")
+        await until_alarm(stores, "value was not written with this hutch's secret")
+        await stores.stop("store0")
+        reader = reader_of(stores.cluster, "store")(
+            stores.host("store0"), stores.cluster, stores.cluster.node[0]
+        )
+        stores.running["store0"] = stores.tasks.create_task(reader)
+        assert await patiently(partial(stores.client().get, "value")) == b"precious"
+
+    with etcd(tmp_path) as url:
+        stores = RealStores("etcd", tmp_path, credentials=True, endpoints=(url,))
         stores.run(story)

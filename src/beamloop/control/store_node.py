@@ -13,12 +13,14 @@ from beamloop.net.health import answer_health
 from beamloop.net.host import Host
 
 
-async def run(host: Host, cluster: Cluster, node: Node, *, file: File | None = None) -> None:
+async def run(
+    host: Host, cluster: Cluster, node: Node, *, file: File | None = None, for_reading: bool = False
+) -> None:
     logged = bool(cluster.nodes("agent") and cluster.nodes("edge"))
     if cluster.store.kind == "etcd":
         from beamloop.control.store.etcd.node import serve  # Its HTTP client takes a while to import.
 
-        await serve(host, cluster, node, logged=logged)
+        await serve(host, cluster, node, logged=logged, for_reading=for_reading)
         return
     if len(cluster.nodes("store")) > 1:
         raise InputError('SQLite takes one store node. Remove the others, or set [store] kind = "etcd".')

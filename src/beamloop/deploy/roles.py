@@ -4,6 +4,7 @@ import shutil
 import tempfile
 from collections.abc import Callable, Coroutine
 from contextlib import closing
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Any
@@ -67,7 +68,9 @@ def reader_of(cluster: Cluster, role: Role) -> Run:
         from beamloop.control.store.etcd.stored import serve_stored
 
         return serve_stored
-    return program_of(role)
+    from beamloop.control import store_node
+
+    return partial(store_node.run, for_reading=True)
 
 
 def program_of(role: Role) -> Run:

@@ -27,7 +27,7 @@ import msgspec
 import xxhash
 
 from beamloop.control.store.etcd.etcd_http import TIMEOUT_S, EtcdHttp, Range, Status, Transaction, read_range
-from beamloop.control.store.etcd.values import believed, is_signed, with_checksum, with_signature
+from beamloop.control.store.etcd.values import Sign, believed, is_signed, with_checksum, with_signature
 from beamloop.control.store.protocol import Writes, size_bytes
 from beamloop.control.store.table import Table
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
@@ -73,6 +73,9 @@ class EtcdDatabase:
         self.revision = 0  # Of the newest commit in the table.
         self.leads = False  # Whether the member that it talks to is etcd's leader.
         self.usable = True  # Cleared while the member could form a quorum alone.
+        self.earlier_signers: list[
+            Sign
+        ] = []  # Only where no motor follows the entries: those may have leaked.
         self.slow = False  # Set while other nodes would serve clients much faster.
         self.damage = ""  # Set while the member that it talks to has a bad entry, or another history.
         self._confirmed_current, self._fellows = confirmed_current, fellows
@@ -345,7 +348,9 @@ class EtcdDatabase:
                 continue
             named[name] = None
             if stored is not None:
-                named[name] = value = believed(sign, key, stored, needs_signature=self._needs_signatures)
+                named[name] = value = believed(
+                    sign, key, stored, needs_signature=self._needs_signatures, earlier=self.earlier_signers
+                )
                 endings[name] = stored[len(value) :]
         for name in named:
             self._endings.pop(name, None)

@@ -29,7 +29,7 @@ from beamloop.net.stamps import is_upgraded
 from beamloop.net.transport.sockets import listening_socket
 
 
-async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> None:
+async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool, for_reading: bool = False) -> None:
     config, nodes, router = cluster.store, cluster.nodes("store"), Router()
     if not config.endpoints and len(nodes) != MEMBERS:
         raise InputError(f"etcd needs {MEMBERS} store nodes, and the cluster file has {len(nodes)}.")
@@ -48,6 +48,8 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, logged: bool) -> No
         housekeeper = Housekeeper(second_gateway, config.prefix)
         prefix = prefix_of(config, host.membership.experiment)
         database = EtcdDatabase(host, gateway, prefix, peers.confirm, peers.digests if process else None)
+        if for_reading:
+            database.earlier_signers = [it.signature for it in host.membership.signers()[1:]]
         member = (
             OwnMember(host, cluster, node, process, gateway, database, peers, logged=logged)
             if process

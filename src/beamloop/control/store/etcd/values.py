@@ -7,7 +7,7 @@ In an etcd that others can write to, a second mark and a signature come before t
 """
 
 import hmac
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import xxhash
 
@@ -42,13 +42,15 @@ def is_signed(stored: bytes) -> bool:
     return stored[: -_SIGNATURE_BYTES - len(_MARK) - _SUM_BYTES].endswith(_SIGNED_MARK)
 
 
-def believed(sign: Sign, key: bytes, stored: bytes, *, needs_signature: bool) -> bytes:
+def believed(
+    sign: Sign, key: bytes, stored: bytes, *, needs_signature: bool, earlier: Sequence[Sign] = ()
+) -> bytes:
     """Like `checked`. It also raises `Corrupt` for a signature that is wrong, or needed and missing."""
     content = checked(key, stored)
     if not (needs_signature or is_signed(stored)):
         return content
     value = content[: -len(_SIGNED_MARK) - _SIGNATURE_BYTES]
-    if not hmac.compare_digest(with_signature(sign, key, value), content):
+    if not any(hmac.compare_digest(with_signature(it, key, value), content) for it in (sign, *earlier)):
         raise Corrupt(
             f"etcd's entry {key.decode(errors='replace')} was not written with this hutch's secret."
         )
