@@ -1,6 +1,6 @@
 # N3826: a lane left half of its cores idle for a node behind a narrow path
 
-**State.** Fixed.
+**State.** Fixed on quiet cores. It is [still open on busy ones](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md).
 
 **Rank.** 3
 

@@ -84,6 +84,19 @@ def test_a_lane_whose_threads_never_wait_for_a_core_does_not_hold_them_back_for_
     assert run.reduced.all()
 
 
+class NarrowWayOnABusyMachine(NarrowWayToNodes):
+    def _at_first_frame(self):
+        super()._at_first_frame()
+        for lane in self.lanes:
+            lane._threads._waiting = 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lane does not ask why its records are late.")
+def test_a_lane_whose_threads_sometimes_wait_for_a_core_does_not_hold_them_back_for_a_narrow_path():
+    run = NarrowWayOnABusyMachine("lanes", lambda _: 1.6, 6, block_frames=64, window_s=1.0)
+    assert run.reduced.all()
+
+
 def test_every_link_carries_second_copies_soon_after_a_restart(monkeypatch):
     hutch = struck(monkeypatch, away_s=1, restart=True)
     assert hutch.hits_saved_per_s(STRIKES_S + 4, 9) > 0.8 * 1500 / 7
