@@ -387,3 +387,27 @@ def test_a_loss_that_release_0_7_0_told_in_full_stays_acknowledged():
         assert await losses(night) == []
 
     night.run(story)
+
+
+@pytest.mark.parametrize("lost_later_s", [0, 3])
+def test_frames_that_release_0_7_0_took_for_lost_are_counted_again(lost_later_s):
+    night = Night()
+
+    async def story():
+        at_s = night.world.host("clock").unix_time()
+        await asyncio.sleep(60)
+        if lost_later_s:
+            await lose(night, lost_later_s)
+        await asyncio.sleep(20)
+        late = Event("outage", at_s, at_s + 12, "Saving was at risk", ("No",), Loss(453, 0))
+        too_old = replace(late, since_unix_s=at_s - 99, until_unix_s=at_s - 90, loss=Loss(7, 0))
+        old = {
+            f"{past.EVENT_PREFIX}{it.since_unix_s:015.3f}/outage/old": msgspec.json.encode(it)
+            for it in (late, too_old)
+        }
+        await open_store(night.world.host("old"), CLUSTER).commit({}, old)
+        await asyncio.sleep(10)
+        later = [Loss(lost_later_s * RATE_HZ, 0)] * bool(lost_later_s)
+        assert await losses(night) == await losses(night, "b") == [*later, Loss(0, 0), Loss(7, 0)]
+
+    night.run(story)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from beamloop.api.conditions.documents import Loss, Place, Span
 from beamloop.api.result_index import ResultIndex
 from beamloop.ledger.publishing.published import decode_result
-from beamloop.model.clock_time import unix_time_of
+from beamloop.model.clock_time import frames_within, unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.results import Result, Window
 
@@ -77,6 +77,16 @@ class Gaps:
     def run_at(self, place: Place) -> int | None:
         """None if the epoch had left the control store before this process started, or is yet to come."""
         return self._epochs[place[0]].run if place[0] in self._epochs else None
+
+    def place_at(self, unix_s: float) -> Place | None:
+        """That of the frame of this time. None if the results in the control store do not reach back to it."""
+        for number in sorted(self._recent, reverse=True):
+            result = decode_result(self._recent.stored(number))
+            if result.began_unix_s is not None and result.began_unix_s <= unix_s:
+                since_s, rate_hz = unix_s - result.began_unix_s, result.rate_hz or self._rate_hz
+                frames = frames_within(result.frame_times, result.first_frame, since_s, rate_hz)
+                return min((number, result.first_frame + frames), frontier(result))
+        return None
 
     def are_within(self, seconds: float, earlier: Place, later: Place) -> bool:
         """Whether both are in one run, and at most so many seconds of frames apart."""

@@ -20,6 +20,8 @@ from beamloop.model.results import Result
 log = logging.getLogger(__name__)
 
 ONE_OUTAGE_WITHIN_S = 30.0  # Gaps that are closer together are told as one.
+OLD_LEAD_S = 10.0  # Release 0.7.0 put the frames of so long before an outage down to it.
+_VERY_FIRST: Place = 0, 0
 
 
 class Losses:
@@ -27,6 +29,7 @@ class Losses:
 
     def __init__(self, gaps: Gaps, past: Past) -> None:
         self._gaps, self._past = gaps, past
+        self._too_old = set[Event]()  # For the results in the control store to show their frames.
 
     def follow(self, current: Result, unix_s: float, *, is_up_to_date: bool) -> None:
         """`is_up_to_date`: the result has every frame captured so far."""
@@ -40,6 +43,21 @@ class Losses:
                 if event.loss != outage.event.loss:
                     log.info("After the outage: %s", loss_text(event.loss), extra={"condition": OUTAGE})
                 self._past.revise(outage, event)
+            elif is_up_to_date and outage.event.loss and outage.event.loss.frames:
+                self._give_span(outage)
+
+    def _give_span(self, outage: Joined) -> None:
+        """Release 0.7.0 stored only times, and its figure may hold frames that were merely late."""
+        if (event := outage.event) in self._too_old:
+            return
+        start = self._gaps.place_at(event.since_unix_s - OLD_LEAD_S)
+        if not start and self._gaps.run_at(_VERY_FIRST) is not None:
+            start = _VERY_FIRST
+        if start and (end := self._gaps.place_at(event.until_unix_s)):
+            span = Span(start, end)
+            self._past.revise(outage, replace(event, span=span, loss=self._loss(span, None)))
+        else:
+            self._too_old.add(event)
 
     def _ended(self, span: Span, current: Result) -> Span:
         """The detector's counter tells what nobody saw, but only within one run that is still going on."""
