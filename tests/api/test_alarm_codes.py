@@ -66,7 +66,7 @@ def test_each_warning_in_the_source_and_in_the_manual_has_a_kind():
     manual = (Path(__file__).parents[2] / "docs/reference/results.md").read_text()
     rows = manual.partition("## Warnings")[2].partition("\n## ")[0].splitlines()
     names = {name for row in rows if row.startswith("| `") for name in row.split("|")[1].split("`")[1::2]}
-    assert len(names) > 30 and names <= {kind.partition(":")[0] for kind in WarningKind}
+    assert names == {kind.partition(":")[0] for kind in WarningKind}
 
 
 @pytest.mark.parametrize(
