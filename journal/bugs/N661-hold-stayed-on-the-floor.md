@@ -1,6 +1,6 @@
 # N661: hold stayed on the floor
 
-**State.** Fixed for holds and faint peaks. A peak that nearly fills the range can still be missed.
+**State.** Fixed for holds. A tune can still deny a faint peak, or miss one that nearly fills the range.
 
 **Found by** a model, in the benchmark of tunes.
 
@@ -16,7 +16,8 @@ In 40 such tunes, six reached that limit while away from the peak, and one ended
 Neither cures the false `no_peak`, and their cost to other tunes was not measured, so neither was kept.
 
 Most of those misses were the benchmark's. A tune that reaches its limit goes to the best place so far, and the benchmark scored it where it stood. In 23 faint tunes, 12 reached the limit, and every best place was within 1.4 of the peak, whose width is 4.
-The false `no_peak` came when one failed search overruled one that had found the peak. Now a third decides (`test_one_search_that_misses_a_peak_does_not_overrule_one_that_found_it`), which costs a flat range with a faltering jet one more search.
+A false `no_peak` can come when one failed search overrules one that had found the peak. Letting a third decide cured that, but a tune whose jet had stopped for good then no longer said so within its time limit.
+Doing so only for faint peaks failed alike. It was taken out, and `test_one_search_that_misses_a_peak_does_not_overrule_one_that_found_it` is an expected failure.
 
 **Test.** `tests/verdicts/test_tune.py::test_a_hold_does_not_take_the_return_of_the_jet_for_a_peak`, which again asks for 80% at the end. A median over the last 10 s was tried too: seed 79 has 78% there, as it reads its flanks then. Also `test_a_tune_finds_a_faint_peak_without_a_ring`.
 

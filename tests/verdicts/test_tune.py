@@ -13,7 +13,7 @@ from beamloop.verdicts.tune.peak import Count, Reading
 from beamloop.verdicts.tune.ranges import Ranges
 from beamloop.verdicts.tune.readings import crystals_of, index_rate
 from beamloop.verdicts.tune.scan import Visit, best_of
-from beamloop.verdicts.tune.tracker import Tracker
+from beamloop.verdicts.tune.tracker import SEARCH_MOVES, Tracker
 from benchmarks.verdicts.tune import CASES, FAR, ONCE, WALKS, looks_of, play
 
 
@@ -105,14 +105,17 @@ def test_the_limits_of_a_hold_are_right_nine_times_in_ten_just_after_a_jump():
     assert np.mean([it.is_right for it in looks if it.is_confirmed and it.since_jump_s < 2]) >= 0.9
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N661: the later search decides.")
 def test_one_search_that_misses_a_peak_does_not_overrule_one_that_found_it():
     tracker, place = Tracker(np.array([0.5]), (False,), np.random.default_rng(0), hold=False), 0.5
+    missed = 0
     while not tracker.has_ended:
-        is_off = tracker.home is not None and tracker.phase == "searching" and not tracker._failed_searches
-        crystals = 4 + 400 * math.exp(-(((place - 0.6) / 0.06) ** 2) / 2) * (not is_off)
+        is_off = tracker.home is not None and tracker.phase == "searching" and missed <= SEARCH_MOVES
+        missed += is_off
+        crystals = 2 + 100 * math.exp(-(((place - 0.6) / 0.06) ** 2) / 2) * (not is_off)
         tracker.take(Reading((place,), 0.4, math.inf, Count(crystals, 4000)), 0.4)
         place = place if (next_place := tracker.next_place(0.2)) is None else next_place[0]
-    assert tracker.home == pytest.approx([0.6], abs=0.02)
+    assert tracker.home is not None and tracker.home == pytest.approx([0.6], abs=0.02)
 
 
 def test_a_tune_finds_a_faint_peak_without_a_ring():

@@ -64,7 +64,6 @@ class Tracker:
             None  # That place and yield, until the next peak is checked.
         )
         self._answers: list[Floats] = []  # The best places by its earlier searches, if it is no hold.
-        self._failed_searches = 0
         self._search()
 
     def _search(self) -> None:
@@ -195,13 +194,6 @@ class Tracker:
         self._visited.append(self._place)
         moves = len(self._visited) - 1
         if moves >= SEARCH_MOVES * len(self._place):
-            self._failed_searches += 1
-            if (
-                self._answers and self._failed_searches == 1
-            ):  # It disagrees with the last, so a third decides.
-                self.home = None
-                self._search()
-                return self._answers[-1]
             self.home = self.home if self._hold else None
             self.phase, self.has_ended = "waiting", self.home is None
             self.peak.size, self._usual = FEW, max(self._usual, 4 * self.peak.expected(YIELD))
