@@ -51,8 +51,8 @@ def test_on_two_cores_a_trial_and_a_tune_come_to_their_answers(tmp_path):
         next(client.follow())
         client.wait_for_move(client.steer(jet_um=2))
         next(it for it in client.follow() if not it.edge.stale)
-        assert client.try_setting(jet_um=12, max_seconds=90).verdict.yield_ == "better"
-        assert client.tune(jet_um=(-40, 40), max_seconds=90).ending == "found"
+        assert client.try_setting(jet_um=12).verdict.yield_ == "better"
+        assert client.tune(jet_um=(-40, 40)).ending == "found"
 
 
 @pytest.mark.system
