@@ -726,12 +726,13 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3821](N3821-fresh-results-had-an-old-hit-rate.md) | 2 | fixed in part |
 | [N3822](N3822-a-slow-failure-passed-for-a-stop.md) | 2 | fixed |
 | [N3825](N3825-a-stray-id-cost-the-run-before-its-values.md) | 2 | fixed |
-| [N3826](N3826-a-lane-idled-for-a-node-behind-a-narrow-path.md) | 3 | fixed |
+| [N3826](N3826-a-lane-idled-for-a-node-behind-a-narrow-path.md) | 3 | fixed in part |
 | [N3827](N3827-one-failing-knob-made-a-stop-halt-the-others-again.md) | 2 | fixed |
 | [N3828](N3828-values-for-held-up-frames-were-lost.md) | 2 | fixed in part |
 | [N3842](N3842-a-dismissed-child-logged-a-traceback.md) | 3 | fixed |
 | [N3843](N3843-ice-hid-what-follow-lacked.md) | 2 | fixed |
 | [N3844](N3844-follow-forgot-added-archive-nodes.md) | 2 | fixed |
+| [N3846](N3846-the-upgrade-kept-a-loss-that-never-was.md) | 3 | fixed |
 | [N3861](N3861-counting-first-cost-pixels.md) | 1 | fixed |
 | [N3862](N3862-a-starved-archive-node-shut-its-window.md) | 3 | fixed |
 | [N3863](N3863-a-starved-reader-passed-for-a-full-network.md) | 3 | fixed |
@@ -753,3 +754,5 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3981](N3981-an-outside-move-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
 | [N3991](N3991-a-gateway-went-by-the-centres-secret.md) | 3 | fixed |
 | [N3992](N3992-senders-of-0-7-0-no-longer-started.md) | 3 | fixed |
+| [N4001](N4001-a-returning-jet-hid-its-next-stop.md) | 2 | fixed |
+| [N4002](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md) | 3 | open |

@@ -108,3 +108,5 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3923](N3923-commissioning-can-miss-a-lone-dip.md) | `api/commissioning::an_upset_of_the_indexing_rate_alone_is_found` |
 | [N3179](N3179-a-negative-monitor-was-said-to-read-zero.md) | `ledger/live_frames::bright_frames_with_a_negative_monitor_count_towards_the_hit_rate` |
 | [N3043](N3043-the-demo-on-two-slow-cores.md) | `api/demo::on_two_cores_a_trial_and_a_tune_come_to_their_answers` |
+| [N3861](N3861-counting-first-cost-pixels.md) | `edge/short_of_both::every_frame_of_a_long_surge_is_counted_within_a_second_and_the_disks_stay_busy` |
+| [N4002](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md) | `edge/short_machines::a_lane_whose_threads_sometimes_wait_for_a_core_does_not_hold_them_back_for_a_narrow_path` |
