@@ -101,15 +101,18 @@ def test_a_slow_disk_gives_no_settled_frames_to_a_transition():
     bench.run(story)
 
 
-def test_frames_that_are_saved_after_a_long_outage_of_saving_keep_their_epoch():
+@pytest.mark.parametrize(("outage_s", "unheard"), [(65, None), (65, 3), (1, 3)])
+def test_frames_that_are_saved_after_a_long_outage_of_saving_keep_their_epoch(outage_s, unheard):
+    """The gateway has let go of `unheard` frames, which the edge nodes took just before they fell silent."""
     bench = Bench(agents=1, edges=2)
 
     async def story():
         await asyncio.sleep(1)
         bench.world.kill("lane")
-        bench.instrument.extra = lambda series: replace(series, unsaved_from=0)
-        await asyncio.sleep(65)
-        held = replace(bench.instrument.series()[0], unsaved_from=0)
+        oldest = bench.instrument.series()[0].captured + unheard if unheard else 0
+        bench.instrument.extra = lambda series: replace(series, unsaved_from=oldest)
+        await asyncio.sleep(outage_s)
+        held = replace(bench.instrument.series()[0], unsaved_from=oldest)
         bench.instrument.extra = lambda _: held  # The detector pauses.
         await asyncio.sleep(5)
         bench.start_lane()

@@ -280,11 +280,16 @@ class Counting:
             return
         quiet_s = now - max(self._waits_since, self._found_at, self._rose_at)
         has_lost_its_tail = self.newest_saved >= 0 and quiet_s > SAVED_WITHIN_S
-        watermark = self._timeline.run, self._timeline.frame
-        gateway_holds_them = self.unsaved_from is not None and self.unsaved_from <= watermark
-        if (has_lost_its_tail or self._stuck_s(now) > LONGEST_WAIT_S) and not gateway_holds_them:
+        if (has_lost_its_tail or self._stuck_s(now) > LONGEST_WAIT_S) and not self._gateway_holds_them():
             self._epochs.interrupt("leap")
             self._epochs.write(now)
+
+    def _gateway_holds_them(self) -> bool:
+        """The waiting frames, but for the first few: edge nodes may have saved those just before they fell silent."""
+        timeline = self._timeline
+        unheard = math.ceil(SAVED_WITHIN_S * timeline.dating.rate.hz)
+        end = min(timeline.frame + unheard + 1, timeline.counts.captured)
+        return self.unsaved_from is not None and self.unsaved_from < (timeline.run, end)
 
     def _stuck_s(self, now: float) -> float:
         """For how long the steady epoch has waited in vain for a saved frame."""
