@@ -430,6 +430,21 @@ def test_nor_do_they_after_one_frame_for_each_machine():
     site.play(story).check()
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_short_acquisitions_that_run_on_from_a_long_one_keep_their_tags(seed):
+    site = Site(seed, 3)
+    site.habit, site.first_number, site.begins_anew = "numbers run on", 1, True
+    site.last_period_s = 0.005
+
+    async def story():
+        for count in 14, *[1, 2] * 10:
+            site.delay_s = 0.001 * count
+            await site.acquire(count)
+            await asyncio.sleep(0.4 * (count > 1))
+
+    assert not site.play(story).check()
+
+
 @pytest.mark.parametrize("old", [{0}, {1}, {0, 1}, {0, 2}, {2}], ids=str)
 @pytest.mark.parametrize("seed", range(4))
 def test_gateways_of_release_0_7_beside_new_ones_split_no_acquisition(seed, old):

@@ -87,7 +87,7 @@ class Matching:
             it for it in (*map(_number_after, before), *(it.number_due for it in fellows)) if it and it > used
         }
         # If only the count of ends parts it from the run before, an end that was lost could shift its tags.
-        if before and all(self._headers_fit(own, it) for it in before):
+        if before and all(self._headers_fit(one, it) for one in fellows for it in before):
             due = set()
         # A machine that had had the frame before would have begun with that, and not a turn later.
         while first_number > lowest - self.stride + 1 and not phase.leaves_no_time(lead_s, TOP_RATE_HZ):
