@@ -447,7 +447,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2104](N2104-cut-off-lane-lost-two-raw-blocks.md) | 2 | fixed |
 | [N2121](N2121-a-late-halt-in-an-upgrade.md) | 3 | open |
 | [N2122](N2100-mask-over-the-solvent-ring-says-jet-off.md) | 3 | fixed |
-| N2123 | 3 | open |
+| [N2123](N2123-a-metric-saw-masked-pixels.md) | 3 | fixed |
 | [N2140](N2140-a-monitor-before-the-shutter.md) | 1 | fixed |
 | [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | fixed |
 | [N2161](N2161-read-only-credentials-stopped-a-machine.md) | 1 | fixed |
@@ -470,8 +470,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2273](N2273-dead-first-port-hid-an-hdf5-run.md) | 2 | fixed |
 | [N2274](N2274-faint-signal-doubted-a-true-group.md) | 2 | fixed |
 | [N2275](N2275-halves-that-die-in-turn.md) | 3 | fixed in part |
-| N2276 | 3 | open |
-| N2277 | 3 | open |
+| [N2276](N2276-numbers-set-back-while-the-gateway-was-down.md) | 3 | open |
+| [N2277](N2277-a-shadow-doubts-a-true-group.md) | 3 | open |
 | [N2300](N2300-a-lack-of-cores-passes-for-a-full-network.md) | 3 | fixed |
 | [N2320](N2320-the-archive-still-falls-behind.md) | S | fixed |
 | [N2321](N2321-narrow-networks-still-delay-rows.md) | 2 | open |
@@ -683,7 +683,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3533](N3533-old-epochs-lose-their-windows-after-a-ledger-of-0.7.0-has-led.md) | 3 | fixed |
 | [N3534](N3534-follow-calls-all-hits-exported-once-the-ledger-knows-of-the-loss.md) | 2 | fixed |
 | [N3535](N3535-final-epochs-reopen-when-silent-nodes-return.md) | 3 | fixed |
-| [N3541](N3541-cell-255-of-other-detectors-was-dropped.md) | 2 | fixed in part |
+| [N3541](N3541-cell-255-of-other-detectors-was-dropped.md) | 2 | fixed |
 | [N3542](N3542-machines-masked-the-whole-detector.md) | 2 | fixed in part |
 | [N3543](N3543-a-machine-without-frames-keeps-a-port-masked.md) | 3 | fixed |
 | [N3544](N3544-a-forgotten-run-of-a-source-lists-frames-never-taken.md) | 3 | fixed |
@@ -725,6 +725,8 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3804](N3804-a-lack-of-memory-hung-a-lane.md) | 2 | fixed |
 | [N3821](N3821-fresh-results-had-an-old-hit-rate.md) | 2 | fixed in part |
 | [N3822](N3822-a-slow-failure-passed-for-a-stop.md) | 2 | fixed |
+| [N3823](N3823-a-second-lost-frame-swaps-the-tags.md) | 2 | fixed |
+| [N3824](N3824-a-single-shot-takes-frames-of-the-next.md) | 2 | fixed |
 | [N3825](N3825-a-stray-id-cost-the-run-before-its-values.md) | 2 | fixed |
 | [N3826](N3826-a-lane-idled-for-a-node-behind-a-narrow-path.md) | 3 | fixed in part |
 | [N3827](N3827-one-failing-knob-made-a-stop-halt-the-others-again.md) | 2 | fixed |
@@ -751,7 +753,9 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3943](N3943-yes-outlasted-a-loss.md) | 2 | fixed |
 | [N3944](N3944-a-stall-at-the-end-of-a-trigger-failed-the-scan.md) | 3 | fixed |
 | [N3945](N3945-late-frames-of-old-epochs-stayed-lost.md) | 3 | fixed |
+| [N3961](N3961-like-acquisitions-in-a-stall.md) | 3 | open |
 | [N3981](N3981-an-outside-move-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
+| [N3982](N3982-held-frames-lost-their-setting-in-a-pause.md) | 3 | fixed |
 | [N3991](N3991-a-gateway-went-by-the-centres-secret.md) | 3 | fixed |
 | [N3992](N3992-senders-of-0-7-0-no-longer-started.md) | 3 | fixed |
 | [N4001](N4001-a-returning-jet-hid-its-next-stop.md) | 2 | fixed |

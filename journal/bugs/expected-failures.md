@@ -110,3 +110,6 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3043](N3043-the-demo-on-two-slow-cores.md) | `api/demo::on_two_cores_a_trial_and_a_tune_come_to_their_answers` |
 | [N3861](N3861-counting-first-cost-pixels.md) | `edge/short_of_both::every_frame_of_a_long_surge_is_counted_within_a_second_and_the_disks_stay_busy` |
 | [N4002](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md) | `edge/short_machines::a_lane_whose_threads_sometimes_wait_for_a_core_does_not_hold_them_back_for_a_narrow_path` |
+| [N3961](N3961-like-acquisitions-in-a-stall.md) | `adapters/jungfrau_shared_runs::a_machine_that_is_held_up_does_not_exchange_two_acquisitions_with_the_same_headers` |
+| [N3961](N3961-like-acquisitions-in-a-stall.md) | `adapters/jungfrau_shared_runs::a_held_up_gateway_does_not_join_a_single_shot_that_one_port_lacks_with_the_next_acquisition` |
+| [N2277](N2277-a-shadow-doubts-a-true-group.md) | `science/shadowed_merge::a_preferred_orientation_and_an_unmasked_shadow_do_not_doubt_a_true_group` |
