@@ -73,7 +73,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N658](N658-stop-needed-the-store.md) | 1 | fixed |
 | [N659](N659-commands-of-different-clients-have-no-order-of-issue.md) | L | beyond fixing |
 | [N660](N660-limits-just-after-a-jump.md) | L | open |
-| [N661](N661-hold-stayed-on-the-floor.md) | 2 | fixed in part |
+| [N661](N661-hold-stayed-on-the-floor.md) | 2 | open |
 | [N662](N612-ids-that-only-named-a-missed-speed.md) | S | closed without a fix |
 | [N663](N663-first-upset-of-a-trusted-knob-was-called.md) | 1 | beyond fixing |
 | [N664](N664-long-upsets-are-learnt-late.md) | L | beyond fixing |
@@ -451,7 +451,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N2140](N2140-a-monitor-before-the-shutter.md) | 1 | fixed |
 | [N2160](N2160-a-stray-under-a-skipped-run-gets-an-epoch.md) | 3 | fixed |
 | [N2161](N2161-read-only-credentials-stopped-a-machine.md) | 1 | fixed |
-| [N2162](N2162-an-edge-machine-with-a-new-disk-was-refused.md) | 2 | fixed |
+| [N2162](N2162-an-edge-machine-with-a-new-disk-was-refused.md) | 2 | fixed in part |
 | [N2163](N2163-a-hard-link-makes-a-folder-look-copied.md) | 3 | fixed |
 | [N2180](N2180-stall-barred-moves-for-good.md) | 2 | fixed |
 | [N2181](N2181-unsaved-frames-were-never-captured.md) | 2 | fixed |
@@ -758,5 +758,6 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3982](N3982-held-frames-lost-their-setting-in-a-pause.md) | 3 | fixed |
 | [N3991](N3991-a-gateway-went-by-the-centres-secret.md) | 3 | fixed |
 | [N3992](N3992-senders-of-0-7-0-no-longer-started.md) | 3 | fixed |
+| [N3993](N3993-an-export-lost-its-results-after-a-change-of-secret.md) | 3 | fixed |
 | [N4001](N4001-a-returning-jet-hid-its-next-stop.md) | 2 | fixed |
 | [N4002](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md) | 3 | open |

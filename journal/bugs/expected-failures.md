@@ -113,3 +113,4 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3961](N3961-like-acquisitions-in-a-stall.md) | `adapters/jungfrau_shared_runs::a_machine_that_is_held_up_does_not_exchange_two_acquisitions_with_the_same_headers` |
 | [N3961](N3961-like-acquisitions-in-a-stall.md) | `adapters/jungfrau_shared_runs::a_held_up_gateway_does_not_join_a_single_shot_that_one_port_lacks_with_the_next_acquisition` |
 | [N2277](N2277-a-shadow-doubts-a-true-group.md) | `science/shadowed_merge::a_preferred_orientation_and_an_unmasked_shadow_do_not_doubt_a_true_group` |
+| [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::one_search_that_misses_a_peak_does_not_overrule_one_that_found_it` |
