@@ -411,3 +411,21 @@ def test_frames_that_release_0_7_0_took_for_lost_are_counted_again(lost_later_s)
         assert await losses(night) == await losses(night, "b") == [*later, Loss(0, 0), Loss(7, 0)]
 
     night.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The acknowledgement ends with the condition.")
+def test_an_acknowledged_loss_stays_so_while_the_ledger_starts_again():
+    night, lost = Night(), ("lost: 43 counted batches are on no edge node.",)
+
+    async def story():
+        for state, alarms in ("ready", lost), ("starting", ()), ("ready", lost):
+            is_first = not night.others
+            night.others = [NodeReport("ledger", "ledger", state, alarms=alarms)]
+            await asyncio.sleep(15)
+            if is_first:
+                night.watchers["a"].acknowledge(1e12)
+        assert [(it.code, it.severity) for it in (await night.situation()).conditions] == [
+            ("data_lost", "info")
+        ]
+
+    night.run(story)
