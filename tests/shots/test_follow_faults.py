@@ -108,7 +108,9 @@ def test_it_fails_if_both_copies_of_some_hits_are_damaged(tmp_path, ledger_knows
         damage_both_copies(tmp_path)
     for _ in range(2):  # The second time, the nodes may no longer list those batches.
         done = subprocess.run(rig.command("export", "--follow"), cwd=tmp_path, capture_output=True, text=True)
-        assert set() < {*frames_in(tmp_path / "export/parts")} & {*hits} < {*hits}
+        frames = list(frames_in(tmp_path / "export/parts"))
+        assert len({*frames}) == len(frames) and set() < {*frames} & {*hits} < {*hits}
+        assert has_ice or 0 < len(frames) < len(hits)  # Ice is exported too, and is not among `hits`.
         assert done.returncode and "all its hits" not in done.stdout and "Traceback" not in done.stderr
 
 
