@@ -497,3 +497,22 @@ def test_a_held_up_gateway_does_not_join_a_single_shot_that_one_port_lacks_with_
         await stalling
 
     site.play(story).check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The missed end and the passed one cancel.")
+def test_a_machine_that_has_missed_one_end_gives_no_wrong_tag_after_a_single_shot():
+    site = Site(0, 3)
+    site.habit, site.first_number, site.begins_anew = "numbers run on", 1, True
+    site.delay_s, site.last_period_s, send = 0.0, 0.005, site.send
+
+    async def story():
+        await site.acquire(14)
+        await asyncio.sleep(1)
+        site.send = lambda place, *rest: place == 1 or send(place, *rest)
+        await site.acquire(1)
+        site.send = send
+        await asyncio.sleep(2)
+        await site.acquire(1)
+        await site.acquire(2)
+
+    site.play(story).check_tags()
