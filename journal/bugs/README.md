@@ -761,3 +761,5 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3993](N3993-an-export-lost-its-results-after-a-change-of-secret.md) | 3 | fixed |
 | [N4001](N4001-a-returning-jet-hid-its-next-stop.md) | 2 | fixed |
 | [N4002](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md) | 3 | open |
+| [N4011](N4011-one-missed-end-gives-a-wrong-tag.md) | 2 | open |
+| [N4012](N4012-a-restart-brings-back-an-acknowledged-loss.md) | 3 | open |

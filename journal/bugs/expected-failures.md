@@ -114,3 +114,5 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N3961](N3961-like-acquisitions-in-a-stall.md) | `adapters/jungfrau_shared_runs::a_held_up_gateway_does_not_join_a_single_shot_that_one_port_lacks_with_the_next_acquisition` |
 | [N2277](N2277-a-shadow-doubts-a-true-group.md) | `science/shadowed_merge::a_preferred_orientation_and_an_unmasked_shadow_do_not_doubt_a_true_group` |
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::one_search_that_misses_a_peak_does_not_overrule_one_that_found_it` |
+| [N4012](N4012-a-restart-brings-back-an-acknowledged-loss.md) | `api/losses::an_acknowledged_loss_stays_so_while_the_ledger_starts_again` |
+| [N4011](N4011-one-missed-end-gives-a-wrong-tag.md) | `adapters/jungfrau_shared_runs::a_machine_that_has_missed_one_end_gives_no_wrong_tag_after_a_single_shot` |
