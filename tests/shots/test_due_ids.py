@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.model.shot_documents import Moment, ValuesCall
 from beamloop.model.values import pack_values
-from beamloop.shots.due_ids import due_from
+from beamloop.shots.due_ids import due_from, mark
 from beamloop.shots.joining import RunValues
 from beamloop.shots.pulse_ids import RunIds, _add, entries_in
 from tests.ledger.hutch import RATE_HZ, frame_records
@@ -101,6 +101,23 @@ def test_old_ids_without_a_run_name_one_run_or_none(hutch_with, begin_again):
         sheet = pack_values(later.keys, {"delay_ps": 1.0}, "pulse_id", 1, turn.run, turn.moment)
         named = [np.count_nonzero(it.delays_given([sheet]) == 1) for it in runs]
         assert named == [0 if begin_again else 50, 0, 0]
+
+    hutch.run(story)
+
+
+def test_ids_of_an_earlier_run_are_told_of_once_a_tool_has_run_on(hutch_with):
+    hutch = hutch_with(lambda numbers: numbers)
+
+    async def story():
+        await hutch.finish()
+        earlier, newest = Run(2, 100, lambda shots: shots), Run(3, 200, lambda shots: shots)
+        for run in earlier, newest:
+            await hutch.log.save(run.records())
+        with api_processes(hutch, 0) as (shots,):
+            await shots.later_values._save(mark(newest.number, newest.ids_up_to(None).head))
+            later = delays("pulse_id", earlier.ids[-1] + np.arange(-49, 10), 1.0, None)
+            turn = await shots.later_values.take_turn(ValuesCall(later.by, later.keys))
+            assert (await shots.later_values.save(later, turn)).unclear == 50
 
     hutch.run(story)
 

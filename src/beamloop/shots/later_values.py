@@ -78,7 +78,10 @@ class LaterValueSaver:
         if later.by != PULSE_ID or not turn.moment:
             return ValuesSaved(len(later.keys))
         ids = await self._ids_of(turn.moment.run)
-        return ValuesSaved(len(later.keys), ids.count_unclear(keys, turn.moment))
+        unclear = ids.count_unclear(keys, turn.moment)
+        if run is None and turn.moment.due_from_frame and ids.head:
+            unclear += await self._count_in_earlier_runs(ids.run, ids.head, keys[~ids.have(keys)])
+        return ValuesSaved(len(later.keys), unclear)
 
     def checked(self, later: LaterValues) -> tuple[Table, Columns]:
         """Each key once, with the last number that is listed for it. Raises `InputError` if they do not fit."""
@@ -164,6 +167,17 @@ class LaterValueSaver:
         self._marked = newest
         is_long = len(keys) >= min(REACH_S * rate_hz, MOST_KEYS_SHOWN)
         return None if is_long and not ids.have(keys).any() else head.frame + 1
+
+    async def _count_in_earlier_runs(self, run: int, head: Head, keys: Table) -> int:
+        """How many of these ids, which have only risen so far, belong to the runs before this one."""
+        keys = keys[keys < head.first_id]
+        if not len(keys) or not await self._ids_rise_up_to(run, head):
+            return 0
+        found = np.zeros(len(keys), bool)
+        for earlier in range(1, run):
+            if (its := self._heads[earlier]) and its.first_id <= keys.max() and keys.min() <= its.highest_id:
+                found |= (await self._ids_of(earlier)).have(keys)
+        return int(found.sum())
 
     async def _ids_rise_up_to(self, run: int, later: Head) -> bool:
         """Whether the ids have never begun again from one run to the next."""
