@@ -105,3 +105,61 @@ Only 3, 5 and 7 of ten verdicts came on time, and in two runs one never came. Th
 - Reused files have met no real power cut at a rate that trims, except in the runs with full hits. No real process of 0.7.0 has run beside the new ledger, age or edge node.
 - In the three failures, two lanes lost frames at 8% hits after the surge, perhaps to the workers' backfill.
 - A backlog of old epochs is folded a fifth more slowly. `audit.machines` has a knob whose trials cannot reach a winner. `find_best_stops_on_the_flank` failed once on crowded cores.
+
+## Third pass: the faster system at its limits
+
+Three new testers attacked 501d3d80 for about an hour each, on real processes with four cores each, while six others fixed bugs.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | N3801 to N3804. N3802 and N3803 are of rank 1 | 19 faults beside reused files, 11 of them power cuts: every stored hit was as sent. 575,000 frames in overloads with 26 faults: results matched the disks, and no age was too young. Two storms with 48 faults gave no wrong answer, but the one on etcd was mostly stale |
+| Clients and connectors | N3821 to N3828 | 189 quick moves under faults of the ledger and its judge had no wrong verdict. Four trials, four tunes, 1,903 DECTRIS shots and 2,113 JUNGFRAU shots were right. EPICS, manual knobs, Bluesky, tokens and the page were not tried |
+| The operator's tools | N3842 to N3844, N3846 | Four rolling upgrades from real 0.7.0 processes, with 202,000 frames, lost and mislabelled no acknowledged frame. Restores, replaced nodes and full disks lost no hit |
+
+Six more testers then attacked the fixes for 20 to 30 minutes each, and [read the changed tests](review-of-changed-tests.md#the-third-pass). They found N3981 to N3983, N3991 to N3993, N4001, N4002, N4011, N4012, N4021 and N4022.
+Of the mends that followed, only those of N3982 and N4001 had a new tester of their own. The machine was crowded throughout, with a load of 50 to 200.
+
+### What the fixes cost
+
+| Fix | Cost |
+|---|---|
+| A steady epoch reaches only to a frame that an edge node has (N626, N3642) | Transitions are up to 23 ms longer, and take the frames that still wait in lanes. While no frame arrives, `captured` stands still |
+| Counting first is undone (N3861) | In virtual time, a lane that is short of cores counts 86% of its frames in place of 100%, and keeps the pixels of 86% in place of 73% |
+| The 5% on a jet that turns rough (N666, N2546) | The slowest 1% of twofold changes take 11 s in place of 6 |
+| TLS and MACs within a site (N710) | A small call takes about twice the processor time. Reading pixels for exports and workers takes 2.3 s a GB, where it took 0.5 to 1.1 |
+| JUNGFRAU tags need evidence (N3823) | A triggered detector is `untagged` after a stop that skips a number, or if it is set back to another number than 1 |
+
+### Speed
+
+Three runs each, in turn, on a quiet machine of 32 cores. The code was 40243673, which has all of the fixes above but the last.
+
+| | 0.7.0 | After the fixes |
+|---|---|---|
+| `pixel_path` on 12 cores, hits/s | 459, 489, 506 | 477, 502, 511 |
+| The archive's longest lag, s | 1.0, 1.1, 1.1 | 1.2, 1.0, 1.1 |
+| Offered 1,500 hits/s: saved | 530, 371, 508 | 500, 523, 504 |
+| Its slowest 1% of acknowledgements, s | 4.8, 10.6, 4.9 | **6.5, 9.6, 11.0** |
+| `whole_machine`, frames/s saved | 7,307, 7,033, 6,787 | 7,137, 7,475, 6,986 |
+| Its slowest 1% to a viewer, s | 0.59, 0.57, 0.65 | 0.53, 0.55, 0.63 |
+
+The second pass's loss of rate is gone. The run of 0.7.0 that saved 371 lagged by 8.3 s while the host took two cores, so 0.7.0 had that weakness too, and N3862 is its likely cause.
+Acknowledgements in an overload are still slower than in 0.7.0. Blocks now wait for the node (8 to 11 s at the slowest 1%), where they waited for a reducing thread.
+
+### Leads
+
+- In a rolling upgrade that went back to 0.7.0's lanes, 5 of 1,408 frames of a steady epoch were marked as not usable. With JUNGFRAU tags, a new ledger once erased its checkpoint when an agent of 0.7.0 took over. Neither came again.
+- With 1,114 epochs, a late lane and two wiped ledgers, 82 old epochs still lacked acknowledged frames after a minute. Old epochs catch up at about 15 a second.
+- After `reindex`, a `final` epoch twice changed from undecided to "Worse". In a rolling upgrade, a final epoch's `against` changed while every node was still of 0.7.0.
+- If another program keeps an edge disk full for some seconds, trimming stays stuck until room is freed.
+- A stopped cluster's export takes a store that refuses for an empty one, and exits with 0. An edge node of 0.7.0 can start after `raise-format`, without MACs or TLS. N3991's check misses a lane that serves no counter.
+- An acknowledgement also covers a loss that has grown since it was looked at. Noise that makes hits raises nothing without a cell. N4021 probably stays silent where ids begin again between runs.
+- N3824's script once listed 15 frames as missing that never were. `find_best_stops_on_the_flank` went stale on crowded cores again.
+
+### Not done
+
+- The 5% is shown on 56 of 304 pairs of jet and wait. The rest needs about 20 core-hours.
+- 17 of the 500 new seeds ran, all clean. The audit, the fault matrix and the earlier cases as a whole were not run, nor the JUNGFRAU 4M at 2,200 frames/s.
+- A healthy run of ten minutes raised no condition, but a second one on crowded cores raised two for a few seconds. It needs quiet cores.
+- No new attempt was made at N615, N622, N632, N642, N645, N670, N671, N682, N714, N1320, N1521, N2121, N2342, N3010, N3022, N3040 or N3421.
+- Some open bugs have no expected failure: N2121, N2184, N2276, and the rests of N710 to N712, N2162, N2800, N3001, N3328, N3502, N3821, N3828 and N3922.
+- The code that serves only running nodes of 0.6 and older is still there.

@@ -157,6 +157,9 @@ The model that attacked each group of fixes also read its changed tests. These a
 | `edge/counting_first` | It was deleted with its rule (N3861) | Its first test is back as an expected failure, in `edge/short_of_both` |
 | `refine/giving_way` | Backfill beside a lane that never catches up takes 84 to 90 s, where it had to end in 45. Urgent hits have a steady share | It stands, as the cost of N3864 and N3865 |
 | `verdicts/upsets`, `verdicts/screened` | Three limits on the time to a verdict are missed since the 5% was mended | They are expected failures, beside passing tests with wider limits |
+| `shots/due_ids` | After a tool has run on, it corrects by frame and no longer by id, which cannot be told from N3502 | It stands |
+| `api/commissioning` | It has 20 draws in place of one, and two misses were allowed after they had been seen (N3923) | The demand for none is an expected failure |
+| `api/demo`, the trial and tune on two cores | It is restored as an expected failure that is not strict, so it cannot fail | It stands, since its outcome depends on the host |
 | `ledger/disputed_frames`, `edge/knob_energy` | Other peaks no longer make a dispute (N3802) | They stand, and demand that another time does |
 | `control/high_counter` | Its long outage lasts 65 s in place of 295, and a gateway must hold the frames | It stands. It now allows no frame beyond those taken |
 | `adapters/jungfrau_shared_runs` | Three tests no longer demand tags that were guesses (N3823) | They stand, and still demand an exact set of tagged acquisitions |

@@ -756,6 +756,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3961](N3961-like-acquisitions-in-a-stall.md) | 3 | open |
 | [N3981](N3981-an-outside-move-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
 | [N3982](N3982-held-frames-lost-their-setting-in-a-pause.md) | 3 | fixed |
+| [N3983](N3983-pauses-split-the-epoch-of-a-move.md) | 3 | open |
 | [N3991](N3991-a-gateway-went-by-the-centres-secret.md) | 3 | fixed |
 | [N3992](N3992-senders-of-0-7-0-no-longer-started.md) | 3 | fixed |
 | [N3993](N3993-an-export-lost-its-results-after-a-change-of-secret.md) | 3 | fixed |
@@ -763,3 +764,5 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N4002](N4002-a-lane-on-busy-cores-idles-for-a-narrow-path.md) | 3 | open |
 | [N4011](N4011-one-missed-end-gives-a-wrong-tag.md) | 2 | open |
 | [N4012](N4012-a-restart-brings-back-an-acknowledged-loss.md) | 3 | open |
+| [N4021](N4021-a-correction-of-an-earlier-run-vanished.md) | 2 | fixed |
+| [N4022](N4022-a-stray-id-at-a-runs-end-bars-values.md) | 3 | open |

@@ -116,3 +116,5 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N661](N661-hold-stayed-on-the-floor.md) | `verdicts/tune::one_search_that_misses_a_peak_does_not_overrule_one_that_found_it` |
 | [N4012](N4012-a-restart-brings-back-an-acknowledged-loss.md) | `api/losses::an_acknowledged_loss_stays_so_while_the_ledger_starts_again` |
 | [N4011](N4011-one-missed-end-gives-a-wrong-tag.md) | `adapters/jungfrau_shared_runs::a_machine_that_has_missed_one_end_gives_no_wrong_tag_after_a_single_shot` |
+| [N3983](N3983-pauses-split-the-epoch-of-a-move.md) | `control/bursts_in_a_series::the_bursts_after_a_move_stay_in_the_epoch_that_is_judged_against_the_old_setting` |
+| [N4022](N4022-a-stray-id-at-a-runs-end-bars-values.md) | `shots/due_ids::one_stray_id_at_the_end_of_a_run_bars_no_values` |

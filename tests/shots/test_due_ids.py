@@ -183,3 +183,26 @@ def test_a_call_across_the_end_of_a_run_reaches_both_runs(first_id, stray, newes
     runs[1].ids[stray] = 0
     sheets = [given_ahead(runs[newest], end, np.r_[runs[0].ids[-20:], runs[1].ids[:20]])]
     assert [np.count_nonzero(it.delays_given(sheets) == 1) for it in runs] == [20, 20]
+
+
+_STRAY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N4022: it passes for ids that began again."
+)
+
+
+@pytest.mark.parametrize("stray", [-2, pytest.param(-1, marks=_STRAY)])
+def test_one_stray_id_at_the_end_of_a_run_bars_no_values(hutch_with, stray):
+    hutch = hutch_with(lambda numbers: 2**34 + numbers)
+
+    async def story():
+        await hutch.finish()
+        runs = [Run(number, 100 * number, lambda shots: 2**34 + shots) for number in (2, 3)]
+        runs[1].ids[stray] = 0
+        for run in runs:
+            await hutch.log.save(run.records())
+        with api_processes(hutch, 0) as (shots,):
+            later = delays("pulse_id", runs[0].ids[:50], 1.0, None)
+            turn = await shots.later_values.take_turn(ValuesCall(later.by, later.keys))
+            assert not (await shots.later_values.save(later, turn)).unclear
+
+    hutch.run(story)

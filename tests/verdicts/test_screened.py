@@ -106,3 +106,9 @@ def test_a_tag_whose_crystals_salt_hides_does_not_differ_from_another():
     ratios = tag_ratios(tallies_of(slices_of(0.5)), tallies_of(slices_of(0.0, seed=1)))
     assert np.exp([ratios[it].log_value for it in ("yield", "resolution")]) == pytest.approx(1, abs=0.06)
     assert not any(STANDARDS[metric].differs_from_one(it) for metric, it in ratios.items())
+
+
+def test_a_twofold_change_under_salt_is_not_called_wrongly_from_the_hutchs_sample():
+    assert not any(
+        it.wrong for it in there_and_back(SALTED, replace(SALTED, hit_prob=0.2), 1, 2, HUTCH_ALONE)
+    )
