@@ -128,10 +128,11 @@ Of the mends that followed, only those of N3982 and N4001 had a new tester of th
 | The 5% on a jet that turns rough (N666, N2546) | The slowest 1% of twofold changes take 11 s in place of 6 |
 | TLS and MACs within a site (N710) | A small call takes about twice the processor time. Reading pixels for exports and workers takes 2.3 s a GB, where it took 0.5 to 1.1 |
 | JUNGFRAU tags need evidence (N3823) | A triggered detector is `untagged` after a stop that skips a number, or if it is set back to another number than 1 |
+| A returning jet must show its ring (N4001) | 50 to 80 good frames are not usable at each return, if the lane is behind. With a jet that flickered, that was 53 to 57% of them |
 
 ### Speed
 
-Three runs each, in turn, on a quiet machine of 32 cores. The code was 40243673, which has all of the fixes above but the last.
+Three runs each, in turn, on a quiet machine of 32 cores. The code was 40243673, which has all of the fixes above but the last two.
 
 | | 0.7.0 | After the fixes |
 |---|---|---|
@@ -153,6 +154,7 @@ Acknowledgements in an overload are still slower than in 0.7.0. Blocks now wait 
 - If another program keeps an edge disk full for some seconds, trimming stays stuck until room is freed.
 - A stopped cluster's export takes a store that refuses for an empty one, and exits with 0. An edge node of 0.7.0 can start after `raise-format`, without MACs or TLS. N3991's check misses a lane that serves no counter.
 - An acknowledgement also covers a loss that has grown since it was looked at. Noise that makes hits raises nothing without a cell. N4021 probably stays silent where ids begin again between runs.
+- The processor time of an indexing plug-in's child processes is not counted, so its urgent hits may barely give way to lanes.
 - N3824's script once listed 15 frames as missing that never were. `find_best_stops_on_the_flank` went stale on crowded cores again.
 
 ### Not done

@@ -746,7 +746,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3901](N3901-a-knob-without-a-stop-function-passed-for-stopped.md) | 3 | fixed |
 | [N3902](N3902-a-wall-clock-let-a-move-pass-a-stop.md) | 2 | fixed |
 | [N3921](N3921-a-long-move-needs-a-larger-change.md) | 3 | open |
-| [N3922](N3922-quick-statement-credited-a-second-move.md) | 2 | fixed |
+| [N3922](N3922-quick-statement-credited-a-second-move.md) | 2 | fixed in part |
 | [N3923](N3923-commissioning-can-miss-a-lone-dip.md) | 3 | open |
 | [N3941](N3941-acknowledged-outage-hid-lost-pixels.md) | 2 | fixed |
 | [N3942](N3942-alarms-were-read-by-patterns.md) | 2 | fixed |
