@@ -146,6 +146,19 @@ Three runs each, in turn, on a quiet machine of 32 cores. The code was 40243673,
 The second pass's loss of rate is gone. The run of 0.7.0 that saved 371 lagged by 8.3 s while the host took two cores, so 0.7.0 had that weakness too, and N3862 is its likely cause.
 Acknowledgements in an overload are still slower than in 0.7.0. Blocks now wait for the node (8 to 11 s at the slowest 1%), where they waited for a reducing thread.
 
+A second comparison, of 36f92f64, had a quiet host only at first. `pixel_path` gave 466, 472 and 370 hits/s (0.7.0: 480, 504, 154), and `whole_machine` 6,442, 6,439 and 3,454 frames/s (6,487, 6,762, 2,819).
+The host took several cores in each last run. So the fixes may cost about 5%.
+
+On that machine, `quick.toml` and `three-failures.toml` passed unchanged in the new code's one quiet run. **`quick.toml` failed in its two runs on the busy host**, with 83 and 86% saved, while 0.7.0 passed all three.
+How busy the host was during each drill is not known. On seven cores of another machine, side by side and twice, both versions failed it: the new code saved 87 and 95% and was always fresh, and 0.7.0 saved 92 and 100% and was fresh for 73 and 94% of the time.
+So a starved machine may now save about 5% fewer small frames. That was not traced. The MACs and the agent's more frequent questions to the edge nodes are the suspects.
+
+### The cases of 0.7.0
+
+Of the 102 cases, 97 passed at 54d3bd5c, side by side on all cores. Two failed: a map's (N4041, since fixed), and commissioning's (N3137, which fails now and then, and is open again).
+Three ended in their set-up, so they show nothing. The shift report's asserts stored format 3, and a copy without that number passed earlier. `large_block_never_crosses_a_narrow_network` found its network not as planned, and was not repeated.
+`ledger_with_a_new_disk_forgets_a_wait` twice waited in vain for the ledger to read its history in the background. The ledger became active without having put any off.
+
 ### Leads
 
 - In a rolling upgrade that went back to 0.7.0's lanes, 5 of 1,408 frames of a steady epoch were marked as not usable. With JUNGFRAU tags, a new ledger once erased its checkpoint when an agent of 0.7.0 took over. Neither came again.
@@ -160,7 +173,7 @@ Acknowledgements in an overload are still slower than in 0.7.0. Blocks now wait 
 ### Not done
 
 - The 5% is shown on 56 of 304 pairs of jet and wait. The rest needs about 20 core-hours.
-- 17 of the 500 new seeds ran, all clean. The audit, the fault matrix and the earlier cases as a whole were not run, nor the JUNGFRAU 4M at 2,200 frames/s.
+- 17 of the 500 new seeds ran, all clean. The audit, the fault matrix and the cases from before 0.7.0 were not run, nor the JUNGFRAU 4M at 2,200 frames/s.
 - A healthy run of ten minutes raised no condition, but a second one on crowded cores raised two for a few seconds. It needs quiet cores.
 - No new attempt was made at N615, N622, N632, N642, N645, N670, N671, N682, N714, N1320, N1521, N2121, N2342, N3010, N3022, N3040 or N3421.
 - Some open bugs have no expected failure: N2121, N2184, N2276, and the rests of N710 to N712, N2162, N2800, N3001, N3328, N3502, N3821, N3828 and N3922.

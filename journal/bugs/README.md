@@ -567,7 +567,7 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N3134](N3134-reindexing-judged-old-moves-by-a-later-measurement.md) | 1 | fixed |
 | [N3135](N3135-commissioning-missed-the-way-there.md) | 1 | fixed |
 | [N3136](N3136-forgotten-commissioning-came-back.md) | 1 | fixed |
-| [N3137](N3137-commissioning-stopped-all-verdicts.md) | 1 | fixed |
+| [N3137](N3137-commissioning-stopped-all-verdicts.md) | 1 | fixed in part |
 | [N3138](N3138-a-gain-behind-a-short-dip-was-never-called.md) | 2 | fixed |
 | [N3139](N3139-wait-gives-up-on-a-move-that-the-next-series-judges.md) | 2 | fixed |
 | [N3140](N3140-bluesky-judges-two-knobs-against-the-way-between.md) | 2 | fixed |
@@ -766,3 +766,4 @@ All were found by models. An id without a link has no record yet. [Known issues]
 | [N4012](N4012-a-restart-brings-back-an-acknowledged-loss.md) | 3 | open |
 | [N4021](N4021-a-correction-of-an-earlier-run-vanished.md) | 2 | fixed |
 | [N4022](N4022-a-stray-id-at-a-runs-end-bars-values.md) | 3 | open |
+| [N4041](N4041-a-starting-agent-let-a-map-lack-frames.md) | 3 | fixed |

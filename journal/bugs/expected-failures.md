@@ -118,3 +118,4 @@ missing from this list, or if a listed test does not exist. When you fix a bug, 
 | [N4011](N4011-one-missed-end-gives-a-wrong-tag.md) | `adapters/jungfrau_shared_runs::a_machine_that_has_missed_one_end_gives_no_wrong_tag_after_a_single_shot` |
 | [N3983](N3983-pauses-split-the-epoch-of-a-move.md) | `control/bursts_in_a_series::the_bursts_after_a_move_stay_in_the_epoch_that_is_judged_against_the_old_setting` |
 | [N4022](N4022-a-stray-id-at-a-runs-end-bars-values.md) | `shots/due_ids::one_stray_id_at_the_end_of_a_run_bars_no_values` |
+| [N3137](N3137-commissioning-stopped-all-verdicts.md) | `verdicts/changes_behind_dips::the_dips_of_a_commissioning_do_not_stop_later_verdicts` |

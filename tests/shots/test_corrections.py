@@ -283,6 +283,29 @@ def test_nothing_is_answered_while_saved_frames_have_no_epoch(hutch_with, monkey
     hutch.run(story)
 
 
+def test_an_agent_that_has_only_just_started_does_not_pass_for_one_that_cannot_get_further(
+    hutch_with, monkeypatch
+):
+    hutch, starts_s = hutch_with(lambda numbers: numbers), np.inf
+
+    def map_writes(*_):
+        now = hutch.world.now()
+        return {"lease/agent": b"%f" % now} if now > starts_s else {"other": b""}
+
+    async def story():
+        nonlocal starts_s
+        with api_processes(hutch, 0) as (shots,):
+            await hutch.until(lambda: hutch.captured > 100)
+            monkeypatch.setattr(hutch_module, "map_writes", map_writes)
+            await asyncio.sleep(2)
+            starts_s = hutch.world.now() + 2.5
+            with pytest.raises(Unreachable, match="would lack saved frames"):
+                await shots.await_epochs()
+            assert not await shots.await_epochs()
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("knobs_answer", [True, False])
 def test_the_counted_frames_can_be_read_once_the_counter_has_died(hutch_with, monkeypatch, knobs_answer):
     hutch, last, charted = hutch_with(lambda numbers: numbers), [], hutch_module.map_writes

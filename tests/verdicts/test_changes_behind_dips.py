@@ -70,9 +70,15 @@ def test_most_twofold_changes_behind_a_sharp_upset_are_called(case):
     assert sum(change.time_s("yield_") < math.inf for change in changes) >= 15
 
 
-def test_the_dips_of_a_commissioning_do_not_stop_later_verdicts():
+_LATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N3137: one change is not called in 8 s."
+)
+
+
+@pytest.mark.parametrize("seed", [1, pytest.param(2, marks=_LATE), 3])
+def test_the_dips_of_a_commissioning_do_not_stop_later_verdicts(seed):
     shift, dips = (
-        DirectShift(1, 700, declared_s=None),
+        DirectShift(seed, 700, declared_s=None),
         replace(IDLE[0].start, sigma=0.0, upset=-1.39, upset_s=(0.65, 0.65)),
     )
     shift.watching = False

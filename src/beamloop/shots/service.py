@@ -69,6 +69,7 @@ class Shots:
         known, began = self.epoch_map, self._host.now()
         newest, first = await self._table_logs.newest_saved(), None
         held: dict[str, bytes] | None = None
+        is_at_work: bool | None = None
         while newest:
             await self.read_epochs()
             mark, waited_s = known.watermark, self._host.now() - began
@@ -81,11 +82,14 @@ class Shots:
                 if (mark.run, mark.frame) > newest or are_uncounted:
                     return True
             # An agent that can read nothing commits no watermark, but it renews its lease.
-            if held is None and waited_s > AWAIT_EPOCHS_S / 2:
+            # Only the first half of the wait counts, since an agent that starts later has had no time to catch up.
+            if held is None:
                 held = await self._store.read(keys=[_AGENTS_LEASE])
-            elif waited_s > AWAIT_EPOCHS_S:
+            elif is_at_work is None and waited_s > AWAIT_EPOCHS_S / 2:
                 is_renewed = held != await self._store.read(keys=[_AGENTS_LEASE])
-                if is_renewed or (mark and first and mark.beat > first.beat):
+                is_at_work = is_renewed or bool(mark and first and mark.beat > first.beat)
+            elif waited_s > AWAIT_EPOCHS_S:
+                if is_at_work:
                     return False
                 raise Unreachable(
                     "The answer would lack saved frames, since no agent is giving them their epoch."
